@@ -1,0 +1,28 @@
+package io.spongepool.core.api;
+
+import io.spongepool.core.status.NodeStatus;
+import io.spongepool.core.status.NodeSummary;
+import java.util.List;
+
+/** What operators and the memory monitor ask of a node. Call every method on the core executor. None blocks. */
+public interface AdminService {
+    /** Limits local and lent chunks together. Above the limit, lent chunks are evicted first. */
+    void setPoolLimit(long bytes);
+
+    /** Limits lent chunks, evicts the excess and ends a drain. {@code Long.MAX_VALUE} leaves only the pool limit. */
+    void setLendLimit(long bytes);
+
+    /** Stops admitting chunks and has owners move all held chunks, those on disk included, to other nodes. */
+    void drain();
+
+    /** Stops admitting chunks and evicts lent memory before a graceful stop. A restart forgets this state. */
+    void prepareStop();
+
+    /** Ends the sessions of a stopped YARN container and returns their count. */
+    int closeContainerSessions(String containerId);
+
+    NodeStatus getStatus();
+
+    /** Fetches the latest summary of every member from a tracker. Fails if no tracker answers. */
+    void listMembers(Callback<List<NodeSummary>> callback);
+}

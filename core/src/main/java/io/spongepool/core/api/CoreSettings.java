@@ -1,0 +1,89 @@
+package io.spongepool.core.api;
+
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the state machines, with their defaults. Values must not change while a node runs. */
+public interface CoreSettings {
+    int MIN_CHUNK_BYTES = 4 << 10;
+    int MAX_CHUNK_BYTES = 4 << 20;
+    int MAX_STRIPE_WIDTH = 16;
+
+    /** Returns the {@code host:port} addresses of the trackers. The list may include this node. */
+    List<String> getSeeds();
+
+    /** Returns the largest chunk size, a power of two. */
+    default int getChunkBytes() {
+        return 1 << 20;
+    }
+
+    /** Returns the largest number of data chunks that share a parity chunk; 1 is a mirror. */
+    default int getStripeWidth() {
+        return 8;
+    }
+
+    /** Returns the staging size: at least twice the sum of the chunk size and the largest append. */
+    default long getStagingBytes() {
+        return 128L << 20;
+    }
+
+    /** Returns the budget for fetched and prefetched bytes. */
+    default long getReadBufferBytes() {
+        return 128L << 20;
+    }
+
+    /** Returns the budget for chunks that this node has received as a holder and not yet stored. */
+    default long getInboundBufferBytes() {
+        return 64L << 20;
+    }
+
+    /** Returns the link's rate, or the operator's cap if that is lower. */
+    default long getLinkBytesPerSecond() {
+        return 1_250_000_000L;
+    }
+
+    /** Returns the duration of disk writes, or of link transfer, that may back lent memory. */
+    default Duration getBackingTime() {
+        return Duration.ofSeconds(70);
+    }
+
+    /** Returns how long holders keep this node's chunks without a renewal. Renewals are nine times as frequent. */
+    default Duration getLeaseDuration() {
+        return Duration.ofSeconds(45);
+    }
+
+    /** Returns how long a holder is unreachable before its chunks are rebuilt elsewhere. */
+    default Duration getRepairDelay() {
+        return Duration.ofSeconds(10);
+    }
+
+    /** Returns the interval between capacity reports to the trackers. */
+    default Duration getReportInterval() {
+        return Duration.ofSeconds(1);
+    }
+
+    /** Returns how long a session whose process is not visible outlives its connection. */
+    default Duration getDetachedSessionTimeout() {
+        return Duration.ofSeconds(20);
+    }
+
+    /** Returns the number of holders among which an owner places new chunks. */
+    default int getWorkingSetSize() {
+        return 48;
+    }
+
+    /** Returns whether a tier is used only when all nearer tiers are out of space. */
+    default boolean isTierOrderStrict() {
+        return false;
+    }
+
+    /** Returns the local and remote memory that one session may occupy; the rest goes to disk. */
+    default long getSessionMemoryQuotaBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns the same limit for all sessions of one Unix user on this node. */
+    default long getUserMemoryQuotaBytes() {
+        return Long.MAX_VALUE;
+    }
+}

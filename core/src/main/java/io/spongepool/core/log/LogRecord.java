@@ -1,0 +1,36 @@
+package io.spongepool.core.log;
+
+import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.protocol.TierBytes;
+import java.util.List;
+
+/** The entries of the metadata log. {@code sessionNumber} is the log's short name for a session. */
+public sealed interface LogRecord {
+    /** The node's identity as an owner, and the number of process starts with it. */
+    record Started(long ownerId, int epoch) implements LogRecord {}
+
+    /** The operator's last {@code lend}, {@code reclaim} or {@code drain} command. */
+    record LendingChanged(long lendLimitBytes, boolean draining) implements LogRecord {}
+
+    /** Opens a session. {@code writtenBytes} are its counters so far. A repeated record replaces the counters. */
+    record SessionOpened(long sessionNumber, SessionDescriptor descriptor, TierBytes writtenBytes)
+            implements LogRecord {}
+
+    record SessionClosed(long sessionNumber) implements LogRecord {}
+
+    /** A chunk's current state. A parity chunk has a negative index. A staged chunk has no checksum yet. */
+    record ChunkState(int index, int length, int checksum, Location location) {}
+
+    /** Creates the file if necessary, and adds or replaces up to 1,024 chunks: an append or a move. */
+    record FileUpdated(long sessionNumber, long fileId, List<ChunkState> chunks, boolean sealed) implements LogRecord {}
+
+    /** Replaces chunks and joins them in a stripe. The last member is the parity. */
+    record StripeCommitted(long sessionNumber, long fileId, List<ChunkState> members) implements LogRecord {}
+
+    record FileDeleted(long sessionNumber, long fileId) implements LogRecord {}
+
+    /** Another node's chunk is on this node's disk. */
+    record CopyStored(long ownerId, long sequence, int length, int checksum, long address) implements LogRecord {}
+
+    record CopyFreed(long ownerId, long sequence) implements LogRecord {}
+}

@@ -1,0 +1,110 @@
+package io.spongepool.core.message;
+
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.status.NodeSummary;
+import java.util.List;
+
+/**
+ * The messages between nodes. Any of them may be lost, delayed, reordered or duplicated. A copy of a chunk is named by
+ * its owner's id and a sequence number that the owner never reuses.
+ */
+public sealed interface PeerMessage {
+    /** The longest list of sequence numbers in a message. */
+    int MAX_SEQUENCE_COUNT = 32_768;
+
+    /** The longest list of members in a message, and so the largest cluster. */
+    int MAX_MEMBER_COUNT = 10_000;
+
+    /** Releases the payload of a message that is dropped. */
+    default void release() {}
+
+    /** The answer to the request with the same id, with the sender's current load. */
+    sealed interface Reply extends PeerMessage {
+        long requestId();
+
+        Load load();
+    }
+
+    /** Where a put may be stored. */
+    enum PutTarget {
+        /** In memory, backed by the holder's disks. */
+        MEMORY,
+        /** In memory; the owner has reserved backing, which the holder may use. */
+        MEMORY_OWNER_BACKED,
+        DISK
+    }
+
+    /** A holder's admission decision. */
+    enum PutResult {
+        STORED_IN_MEMORY,
+        STORED_OWNER_BACKED,
+        STORED_ON_DISK,
+        BUSY,
+        FULL
+    }
+
+    /** Why a holder returns no data. */
+    enum GetError {
+        /** The holder does not have the copy and never will. */
+        MISSING,
+        /** The read failed and may succeed later. */
+        RETRY
+    }
+
+    /** Stores a copy, and starts a lease of {@code leaseMillis} if the owner has none. */
+    record Put(
+            long requestId, long ownerId, long sequence, PutTarget target, int leaseMillis, int checksum, Payload data)
+            implements PeerMessage {
+        @Override
+        public void release() {
+            data.release();
+        }
+    }
+
+    record PutReply(long requestId, Load load, PutResult result) implements Reply {}
+
+    record Get(long requestId, long ownerId, long sequence, int offset, int length) implements PeerMessage {}
+
+    record GetReply(long requestId, Load load, Payload data) implements Reply {
+        @Override
+        public void release() {
+            data.release();
+        }
+    }
+
+    record GetFailure(long requestId, Load load, GetError error) implements Reply {}
+
+    /** Frees copies. The answer is a {@link LoadReply}. */
+    record Delete(long requestId, long ownerId, List<Long> sequences) implements PeerMessage {}
+
+    /** Asks for a {@link LoadReply}. */
+    record Probe(long requestId) implements PeerMessage {}
+
+    record LoadReply(long requestId, Load load) implements Reply {}
+
+    /**
+     * Renews a lease. Every put below {@code horizon} is resolved, and {@code digest} covers the copies from {@code
+     * start} up to {@code horizon}. The answer is a {@link LoadReply} if the holder's digest is equal, and otherwise an
+     * {@link Inventory}.
+     */
+    record Renew(long requestId, long ownerId, int leaseMillis, long start, long horizon, long digest)
+            implements PeerMessage {}
+
+    /** The held copies from the renewal's start up to {@code end}, exclusive. */
+    record Inventory(long requestId, Load load, long end, List<Long> sequences) implements Reply {}
+
+    /** Asks an owner to move copies off the sender. It has no answer; the holder repeats it. */
+    record Evict(long ownerId, List<Long> sequences) implements PeerMessage {}
+
+    /** A node's periodic report to a tracker. It has no answer. */
+    record Report(NodeSummary summary) implements PeerMessage {}
+
+    /** Asks a tracker for up to {@code count} members. */
+    record SampleRequest(long requestId, int count) implements PeerMessage {}
+
+    record SampleReply(long requestId, Load load, int memberCount, List<Member> members) implements Reply {}
+
+    record SummaryRequest(long requestId) implements PeerMessage {}
+
+    record SummaryReply(long requestId, Load load, List<NodeSummary> summaries) implements Reply {}
+}

@@ -1,0 +1,58 @@
+package io.spongepool.core.status;
+
+/** The counters, whose names end in {@code _TOTAL}, and the gauges of the state machines. */
+public enum Metric {
+    APPENDED_BYTES_TOTAL("Bytes acknowledged to local tasks."),
+    READ_BYTES_TOTAL("Bytes returned to local tasks."),
+    REMOTE_PLACEMENTS_TOTAL("Chunks that this node stored on holders, parity included."),
+    REJECTED_PLACEMENTS_TOTAL("Puts of this node that a holder rejected."),
+    HEDGED_PLACEMENTS_TOTAL("Chunks sent to a second destination because a holder was slow."),
+    REFUSED_APPENDS_TOTAL("Appends refused because no tier had room."),
+    FAILED_READS_TOTAL("Reads that failed because the data was lost or unreachable."),
+    REBUILT_BYTES_TOTAL("Bytes rebuilt from parity."),
+    CORRUPT_CHUNKS_TOTAL("Chunks that failed checksum verification."),
+    REPAIRED_CHUNKS_TOTAL("Lost or unreachable chunks that were stored again."),
+    MOVED_BYTES_TOTAL("Bytes of this node's sessions moved for a reclaim or a drain."),
+    EVICTED_BYTES_TOTAL("Lent bytes evicted to this node's disks."),
+    ADMITTED_BYTES_TOTAL("Bytes that this node stored for other nodes."),
+    EXPIRED_LEASES_TOTAL("Owners whose chunks were freed because their lease expired."),
+    REAPED_SESSIONS_TOTAL("Sessions ended because their process or connection was gone."),
+    SESSIONS("Open sessions."),
+    FILES("Files of open sessions."),
+    STAGING_BYTES("Staging space in use."),
+    STAGING_LIMIT_BYTES("Staging size."),
+    READ_BUFFER_BYTES("Read buffer space in use."),
+    POOL_LIMIT_BYTES("Current limit on local and lent chunks together."),
+    LOCAL_MEMORY_BYTES("Pool memory occupied by this node's sessions."),
+    LENT_BYTES("Pool memory occupied by other nodes' chunks."),
+    LENT_RESIDENT_BYTES("Lent memory not yet returned to the operating system, free slots included."),
+    LEND_LIMIT_BYTES("Current limit on lent memory."),
+    HELD_CHUNKS("Chunks held for other nodes."),
+    HELD_DISK_BYTES("Disk space occupied by other nodes' chunks."),
+    DISK_AVAILABLE_BYTES("Disk space available for chunks and backing."),
+    DISK_WRITE_BYTES_PER_SECOND("Sustained write rate of this node's disks."),
+    BACKING_BYTES("Remote and lent memory that this node's disks back."),
+    BACKING_LIMIT_BYTES("The most memory that this node's disks can back."),
+    RECLAIM_REMAINING_BYTES("Bytes that the current reclaim or drain has yet to release."),
+    RECLAIM_ELAPSED_SECONDS("Duration of the current reclaim, or 0."),
+    DEGRADED_STRIPES("Stripes with a lost or unreachable member."),
+    HOLDERS("Nodes that hold chunks of this node."),
+    UNREACHABLE_HOLDERS("Holders of this node's chunks that do not answer."),
+    LEASES("Owners with a lease on this node."),
+    KNOWN_MEMBERS("Cluster size in the latest answer of a tracker, this node included."),
+    TRACKER_SILENCE_SECONDS("Time since a tracker last answered.");
+
+    private final String description;
+
+    Metric(String description) {
+        this.description = description;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+
+    public boolean isCounter() {
+        return name().endsWith("_TOTAL");
+    }
+}

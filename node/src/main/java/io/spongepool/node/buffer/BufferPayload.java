@@ -1,0 +1,47 @@
+package io.spongepool.node.buffer;
+
+import io.netty.buffer.ByteBuf;
+import io.spongepool.core.api.Payload;
+
+/** A payload over the readable bytes of a Netty buffer. It owns one reference count. */
+public final class BufferPayload implements Payload {
+    private final ByteBuf buffer;
+    private final int length;
+    private boolean released;
+
+    /** Takes ownership of one reference to {@code buffer}. */
+    public BufferPayload(ByteBuf buffer) {
+        this.buffer = buffer;
+        this.length = buffer.readableBytes();
+    }
+
+    /** Returns the buffer of {@code payload}. Release either the buffer or the payload, not both. */
+    public static ByteBuf unwrap(Payload payload) {
+        return ((BufferPayload) payload).buffer;
+    }
+
+    @Override
+    public int length() {
+        return length;
+    }
+
+    @Override
+    public Payload slice(int offset, int length) {
+        checkNotReleased();
+        return new BufferPayload(
+                buffer.slice(buffer.readerIndex() + offset, length).retain());
+    }
+
+    @Override
+    public void release() {
+        checkNotReleased();
+        released = true;
+        buffer.release();
+    }
+
+    private void checkNotReleased() {
+        if (released) {
+            throw new IllegalStateException("Payload of " + length + " bytes was already released");
+        }
+    }
+}
