@@ -17,6 +17,11 @@ public interface CoreSettings {
         return 1 << 20;
     }
 
+    /** Returns the largest append or read. Simulations with coarser chunks raise it. */
+    default int getMaxRequestBytes() {
+        return SpillService.MAX_REQUEST_BYTES;
+    }
+
     /** Returns the largest number of data chunks that share a parity chunk; 1 is a mirror. */
     default int getStripeWidth() {
         return 8;

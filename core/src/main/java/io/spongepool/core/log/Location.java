@@ -7,20 +7,21 @@ import io.spongepool.protocol.Tier;
 public sealed interface Location {
     Tier tier();
 
-    /** A staging slot. */
-    record Staged(long address, int capacity) implements Location {
+    /** A slot on this node's tmpfs. */
+    sealed interface MemorySlot extends Location {
+        long address();
+
+        int capacity();
+
         @Override
-        public Tier tier() {
+        default Tier tier() {
             return Tier.LOCAL_MEMORY;
         }
     }
 
-    record LocalMemory(long address, int capacity) implements Location {
-        @Override
-        public Tier tier() {
-            return Tier.LOCAL_MEMORY;
-        }
-    }
+    record Staged(long address, int capacity) implements MemorySlot {}
+
+    record LocalMemory(long address, int capacity) implements MemorySlot {}
 
     record LocalDisk(long address) implements Location {
         @Override

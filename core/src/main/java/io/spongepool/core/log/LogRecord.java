@@ -18,7 +18,7 @@ public sealed interface LogRecord {
 
     record SessionClosed(long sessionNumber) implements LogRecord {}
 
-    /** A chunk's current state. A parity chunk has a negative index. A staged chunk has no checksum yet. */
+    /** A chunk's current state. A parity chunk has a negative index. Only stripe members have a checksum. */
     record ChunkState(int index, int length, int checksum, Location location) {}
 
     /** Creates the file if necessary, and adds or replaces up to 1,024 chunks: an append or a move. */

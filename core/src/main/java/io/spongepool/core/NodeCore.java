@@ -1,0 +1,181 @@
+package io.spongepool.core;
+
+import io.spongepool.core.api.AdminService;
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.SpillService;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.holder.Holder;
+import io.spongepool.core.membership.Membership;
+import io.spongepool.core.membership.Tracker;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerListener;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.owner.Owner;
+import io.spongepool.core.port.Environment;
+import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.NodeStatus;
+import io.spongepool.core.status.NodeSummary;
+import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.TierBytes;
+import java.util.List;
+
+/** The state machines of one node. After construction, use it and its services only on the core executor. */
+public final class NodeCore {
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final RequestTable requests;
+    private final Tracker tracker;
+    private final Membership membership;
+    private final Holder holder;
+    private final Owner owner;
+    private final AdminService adminService = new Administration();
+    private final PeerListener peerListener = new Dispatcher();
+
+    public NodeCore(NodeInfo self, CoreSettings settings, Environment environment) {
+        context = new NodeContext(self, settings, environment, this::compactLog);
+        capacity = new Capacity(context);
+        requests = new RequestTable(context);
+        tracker = new Tracker(context);
+        membership = new Membership(context, requests, this::createSummary);
+        holder = new Holder(context, capacity);
+        owner = new Owner(context, capacity, requests, membership);
+    }
+
+    /** Recovers the state in the metadata log and starts the timers. Call it before any service is used. */
+    public void start() {
+        Environment environment = context.environment;
+        environment.metadataLog().replay(record -> {
+            owner.replay(record);
+            holder.replay(record);
+        });
+        owner.finishRecovery();
+        holder.finishRecovery();
+        environment.localMemory().finishRestore();
+        environment.lentMemory().finishRestore();
+        environment.disk().finishRestore();
+        // Persists the new epoch, and drops the addresses that were not restored before they are reused.
+        compactLog();
+        owner.start();
+        context.schedule(0, this::onTick);
+    }
+
+    public SpillService getSpillService() {
+        return owner.getSpillService();
+    }
+
+    public AdminService getAdminService() {
+        return adminService;
+    }
+
+    public PeerListener getPeerListener() {
+        return peerListener;
+    }
+
+    private void onTick() {
+        context.onTick();
+        requests.onTick();
+        owner.onTick();
+        holder.onTick();
+        tracker.onTick();
+        membership.onTick();
+        context.schedule(NodeContext.TICK_NANOS, this::onTick);
+    }
+
+    private void compactLog() {
+        context.environment.metadataLog().compact(output -> {
+            owner.writeSnapshot(output);
+            holder.writeSnapshot(output);
+        });
+    }
+
+    private NodeSummary createSummary() {
+        List<SessionStatus> sessions = owner.listSessions();
+        return new NodeSummary(
+                context.self,
+                holder.getLoad(),
+                holder.getReclaimer().getState(),
+                capacity.lentMemory.get(),
+                holder.getHeldDiskBytes(),
+                sessions.stream().map(SessionStatus::storedBytes).reduce(TierBytes.ZERO, TierBytes::plus),
+                owner.getPlacementRates(),
+                sessions.size(),
+                owner.countDegradedStripes(),
+                sessions.isEmpty() ? "" : sessions.get(0).taskName(),
+                sessions.isEmpty() ? 0 : sessions.get(0).storedBytes().getTotal());
+    }
+
+    private final class Dispatcher implements PeerListener {
+        @Override
+        public void onMessage(NodeInfo sender, PeerMessage message) {
+            if (message instanceof PeerMessage.Reply reply) {
+                requests.onReply(sender, reply);
+            } else if (message instanceof PeerMessage.Evict evict) {
+                owner.onEvict(sender, evict);
+            } else if (message instanceof PeerMessage.Report report) {
+                tracker.onReport(report.summary());
+            } else if (message instanceof PeerMessage.SampleRequest request) {
+                context.send(sender, tracker.createSample(sender, request, holder.getLoad()));
+            } else if (message instanceof PeerMessage.SummaryRequest request) {
+                context.send(
+                        sender,
+                        new PeerMessage.SummaryReply(request.requestId(), holder.getLoad(), tracker.listSummaries()));
+            } else {
+                holder.onRequest(sender, message);
+            }
+        }
+
+        @Override
+        public void onDisconnect(String address) {
+            owner.onDisconnect(address);
+            requests.failRequestsTo(address);
+        }
+    }
+
+    private final class Administration implements AdminService {
+        @Override
+        public void setPoolLimit(long bytes) {
+            capacity.setPoolLimitBytes(bytes);
+            holder.getReclaimer().applyLimits();
+        }
+
+        @Override
+        public void setLendLimit(long bytes) {
+            holder.getReclaimer().setLendLimit(bytes);
+        }
+
+        @Override
+        public void drain() {
+            holder.getReclaimer().drain();
+        }
+
+        @Override
+        public void prepareStop() {
+            holder.getReclaimer().prepareStop();
+        }
+
+        @Override
+        public int closeContainerSessions(String containerId) {
+            return owner.closeContainerSessions(containerId);
+        }
+
+        @Override
+        public NodeStatus getStatus() {
+            NodeSummary summary = createSummary();
+            context.metrics.set(Metric.DEGRADED_STRIPES, summary.degradedStripeCount());
+            capacity.updateGauges();
+            membership.updateGauges();
+            holder.updateGauges();
+            owner.updateGauges();
+            return new NodeStatus(
+                    summary, context.metrics.createSnapshot(), owner.getPlacedBytes(), owner.listSessions());
+        }
+
+        @Override
+        public void listMembers(Callback<List<NodeSummary>> callback) {
+            membership.listSummaries(callback);
+        }
+    }
+}

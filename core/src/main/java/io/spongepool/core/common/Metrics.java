@@ -1,0 +1,39 @@
+package io.spongepool.core.common;
+
+import io.spongepool.core.status.Metric;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** The current value of every metric. */
+public final class Metrics {
+    private final Map<Metric, long[]> values = new EnumMap<>(Metric.class);
+
+    public void add(Metric metric, long delta) {
+        getCell(metric)[0] += delta;
+    }
+
+    public void increment(Metric metric) {
+        add(metric, 1);
+    }
+
+    public void set(Metric metric, long value) {
+        getCell(metric)[0] = value;
+    }
+
+    public long get(Metric metric) {
+        return getCell(metric)[0];
+    }
+
+    public Map<Metric, Long> createSnapshot() {
+        Map<Metric, Long> snapshot = new EnumMap<>(Metric.class);
+        for (Metric metric : Metric.values()) {
+            snapshot.put(metric, get(metric));
+        }
+        return Collections.unmodifiableMap(snapshot);
+    }
+
+    private long[] getCell(Metric metric) {
+        return values.computeIfAbsent(metric, unused -> new long[1]);
+    }
+}

@@ -1,0 +1,64 @@
+package io.spongepool.core.common;
+
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.port.Environment;
+
+/** What all state machines of one node share: identity, settings, ports, clocks and the metadata log. */
+public final class NodeContext {
+    /** The interval at which each state machine's {@code onTick} runs. */
+    public static final long TICK_NANOS = 100 * Durations.MILLISECOND;
+
+    private static final long MAX_TICK_GAP_NANOS = Durations.SECOND;
+
+    public final NodeInfo self;
+    public final CoreSettings settings;
+    public final Environment environment;
+    public final Metrics metrics = new Metrics();
+    private final Trigger compaction;
+    private long lastTickNanos;
+    private long runningNanos;
+
+    public NodeContext(NodeInfo self, CoreSettings settings, Environment environment, Runnable compactLog) {
+        this.self = self;
+        this.settings = settings;
+        this.environment = environment;
+        this.compaction = new Trigger(environment.scheduler(), compactLog);
+        this.lastTickNanos = environment.scheduler().getNanos();
+    }
+
+    public long getNanos() {
+        return environment.scheduler().getNanos();
+    }
+
+    /**
+     * Returns the time for which this process has run, excluding its own pauses. Timeouts that blame a peer use this
+     * clock, so that a node that resumes gives its peers time to answer.
+     */
+    public long getRunningNanos() {
+        return runningNanos;
+    }
+
+    public void onTick() {
+        long now = getNanos();
+        runningNanos += Math.min(now - lastTickNanos, MAX_TICK_GAP_NANOS);
+        lastTickNanos = now;
+    }
+
+    public void schedule(long delayNanos, Runnable task) {
+        environment.scheduler().schedule(delayNanos, task);
+    }
+
+    public void send(NodeInfo receiver, PeerMessage message) {
+        environment.network().send(receiver.address(), message);
+    }
+
+    public void appendRecord(LogRecord record) {
+        environment.metadataLog().append(record);
+        if (environment.metadataLog().needsCompaction()) {
+            compaction.request();
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.spongepool.core.holder;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.common.ByteSemaphore;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
+import java.util.function.Consumer;
+
+/** The role of a node that stores other nodes' chunks. */
+public final class Holder {
+    private static final int MAX_QUEUED_READS = 65_536;
+
+    private final NodeContext context;
+    private final HeldCopyStore store;
+    private final LeaseTable leases;
+    private final Reclaimer reclaimer;
+    private final Admission admission;
+    private final ByteSemaphore diskReadBuffers;
+
+    public Holder(NodeContext context, Capacity capacity) {
+        this.context = context;
+        this.store = new HeldCopyStore(context, capacity);
+        this.leases = new LeaseTable(context, store);
+        this.reclaimer = new Reclaimer(context, capacity, store, leases);
+        this.admission = new Admission(context, capacity, store, leases, reclaimer);
+        this.diskReadBuffers = new ByteSemaphore("disk read buffers", context.settings.getInboundBufferBytes() / 2);
+    }
+
+    public Reclaimer getReclaimer() {
+        return reclaimer;
+    }
+
+    public Load getLoad() {
+        return admission.getLoad();
+    }
+
+    public long getHeldDiskBytes() {
+        return store.diskBytes.get();
+    }
+
+    public void onRequest(NodeInfo owner, PeerMessage request) {
+        if (request instanceof PeerMessage.Put put) {
+            admission.onPut(owner, put);
+        } else if (request instanceof PeerMessage.Get get) {
+            onGet(owner, get);
+        } else if (request instanceof PeerMessage.Delete delete) {
+            onDelete(owner, delete);
+        } else if (request instanceof PeerMessage.Renew renew) {
+            context.send(owner, leases.reconcile(owner, renew, getLoad()));
+        } else if (request instanceof PeerMessage.Probe probe) {
+            context.send(owner, new PeerMessage.LoadReply(probe.requestId(), getLoad()));
+        }
+    }
+
+    public void onTick() {
+        leases.expireLeases();
+        admission.onTick();
+        reclaimer.onTick();
+    }
+
+    public void replay(LogRecord record) {
+        leases.replay(record);
+        reclaimer.replay(record);
+    }
+
+    public void finishRecovery() {
+        leases.finishRecovery();
+    }
+
+    public void writeSnapshot(Consumer<LogRecord> output) {
+        output.accept(reclaimer.toRecord());
+        leases.writeSnapshot(output);
+    }
+
+    public void updateGauges() {
+        context.metrics.set(Metric.HELD_CHUNKS, leases.countCopies());
+        context.metrics.set(Metric.HELD_DISK_BYTES, store.diskBytes.get());
+        context.metrics.set(Metric.LEASES, leases.getLeases().size());
+        reclaimer.updateGauges();
+    }
+
+    private void onGet(NodeInfo owner, PeerMessage.Get get) {
+        HeldCopy copy = leases.findCopy(get.ownerId(), get.sequence());
+        if (copy == null || get.offset() < 0 || get.length() <= 0 || get.length() > copy.length - get.offset()) {
+            sendGetFailure(owner, get, PeerMessage.GetError.MISSING);
+        } else if (!copy.isOnDisk()) {
+            serveGet(owner, get, copy, () -> {});
+        } else if (diskReadBuffers.getWaiterCount() >= MAX_QUEUED_READS) {
+            sendGetFailure(owner, get, PeerMessage.GetError.RETRY);
+        } else {
+            int bytes = copy.state == HeldCopy.State.UNVERIFIED ? copy.length : get.length();
+            diskReadBuffers.acquire(bytes, () -> serveGet(owner, get, copy, () -> diskReadBuffers.release(bytes)));
+        }
+    }
+
+    private void serveGet(NodeInfo owner, PeerMessage.Get get, HeldCopy copy, Runnable onComplete) {
+        store.read(
+                copy,
+                get.offset(),
+                get.length(),
+                Callback.of(
+                        data -> {
+                            context.send(owner, new PeerMessage.GetReply(get.requestId(), getLoad(), data));
+                            onComplete.run();
+                        },
+                        failure -> {
+                            sendGetFailure(
+                                    owner,
+                                    get,
+                                    copy.state == HeldCopy.State.FREED
+                                            ? PeerMessage.GetError.MISSING
+                                            : PeerMessage.GetError.RETRY);
+                            onComplete.run();
+                        }));
+    }
+
+    private void sendGetFailure(NodeInfo owner, PeerMessage.Get get, PeerMessage.GetError error) {
+        context.send(owner, new PeerMessage.GetFailure(get.requestId(), getLoad(), error));
+    }
+
+    private void onDelete(NodeInfo owner, PeerMessage.Delete delete) {
+        for (long sequence : delete.sequences()) {
+            HeldCopy copy = leases.findCopy(delete.ownerId(), sequence);
+            if (copy != null) {
+                store.free(copy);
+            }
+        }
+        context.send(owner, new PeerMessage.LoadReply(delete.requestId(), getLoad()));
+        reclaimer.requestProgress();
+    }
+}

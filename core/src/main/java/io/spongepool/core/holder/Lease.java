@@ -1,0 +1,41 @@
+package io.spongepool.core.holder;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.message.NodeInfo;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The copies of one owner, which all expire together. */
+final class Lease {
+    final long ownerId;
+    final NavigableMap<Long, HeldCopy> copies = new TreeMap<>();
+
+    /** The copies that the owner has been asked to move. */
+    final Set<HeldCopy> requestedMoves = new HashSet<>();
+
+    private final NavigableMap<Long, HeldCopy> ownerBackedCopies = new TreeMap<>();
+    private final NavigableMap<Long, HeldCopy> lenderBackedCopies = new TreeMap<>();
+
+    /** Unknown after a restart, until the owner renews. */
+    @Nullable
+    NodeInfo owner;
+
+    long expiryNanos;
+
+    /** The owner has resolved every put below this sequence number, so such a put is a late duplicate. */
+    long horizon;
+
+    long lastPutNanos = Durations.NEVER;
+
+    Lease(long ownerId) {
+        this.ownerId = ownerId;
+    }
+
+    /** Returns the copies in state IN_MEMORY with the given backing, by address. */
+    NavigableMap<Long, HeldCopy> getMemoryCopies(boolean ownerBacked) {
+        return ownerBacked ? ownerBackedCopies : lenderBackedCopies;
+    }
+}

@@ -1,0 +1,148 @@
+package io.spongepool.core.holder;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.SequenceDigest;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The leases of all owners: renewal, reconciliation, expiry and recovery. */
+final class LeaseTable {
+    private final NodeContext context;
+    private final HeldCopyStore store;
+    private final Map<Long, Lease> leases = new LinkedHashMap<>();
+
+    LeaseTable(NodeContext context, HeldCopyStore store) {
+        this.context = context;
+        this.store = store;
+    }
+
+    Collection<Lease> getLeases() {
+        return leases.values();
+    }
+
+    @Nullable
+    HeldCopy findCopy(long ownerId, long sequence) {
+        Lease lease = leases.get(ownerId);
+        return lease == null ? null : lease.copies.get(sequence);
+    }
+
+    long countCopies() {
+        return leases.values().stream().mapToLong(lease -> lease.copies.size()).sum();
+    }
+
+    Lease renewLease(NodeInfo owner, long ownerId, int leaseMillis) {
+        Lease lease = leases.computeIfAbsent(ownerId, Lease::new);
+        lease.owner = owner;
+        lease.expiryNanos = context.getRunningNanos() + leaseMillis * Durations.MILLISECOND;
+        return lease;
+    }
+
+    /** Renews a lease and compares digests. The owner, not the holder, decides what a difference means. */
+    PeerMessage reconcile(NodeInfo owner, PeerMessage.Renew renew, Load load) {
+        Lease lease = renewLease(owner, renew.ownerId(), renew.leaseMillis());
+        lease.horizon = Math.max(lease.horizon, renew.horizon());
+        if (renew.start() > renew.horizon()
+                || SequenceDigest.compute(lease.copies, renew.start(), renew.horizon()) == renew.digest()) {
+            return new PeerMessage.LoadReply(renew.requestId(), load);
+        }
+        List<Long> sequences = lease.copies.subMap(renew.start(), renew.horizon()).keySet().stream()
+                .limit(PeerMessage.MAX_SEQUENCE_COUNT)
+                .toList();
+        long end = sequences.size() < PeerMessage.MAX_SEQUENCE_COUNT
+                ? renew.horizon()
+                : sequences.get(sequences.size() - 1) + 1;
+        return new PeerMessage.Inventory(renew.requestId(), load, end, sequences);
+    }
+
+    void expireLeases() {
+        for (Iterator<Lease> iterator = leases.values().iterator(); iterator.hasNext(); ) {
+            Lease lease = iterator.next();
+            if (lease.expiryNanos >= context.getRunningNanos()) {
+                continue;
+            }
+            iterator.remove();
+            if (!lease.copies.isEmpty()) {
+                context.metrics.increment(Metric.EXPIRED_LEASES_TOTAL);
+                String owner = lease.owner == null ? Long.toHexString(lease.ownerId) : lease.owner.address();
+                context.environment
+                        .eventLog()
+                        .warn("The lease of owner " + owner + " expired; freeing " + lease.copies.size() + " chunks");
+                List.copyOf(lease.copies.values()).forEach(store::free);
+            }
+        }
+    }
+
+    void replay(LogRecord record) {
+        if (record instanceof LogRecord.CopyStored stored) {
+            Lease lease = leases.computeIfAbsent(stored.ownerId(), Lease::new);
+            HeldCopy copy = new HeldCopy(lease, stored.sequence(), stored.length(), stored.checksum(), false);
+            copy.address = stored.address();
+            lease.copies.put(copy.sequence, copy);
+        } else if (record instanceof LogRecord.CopyFreed freed) {
+            leases.computeIfAbsent(freed.ownerId(), Lease::new).copies.remove(freed.sequence());
+        }
+    }
+
+    void finishRecovery() {
+        Queue<HeldCopy> restored = new ArrayDeque<>();
+        for (Lease lease : leases.values()) {
+            lease.expiryNanos = context.getRunningNanos()
+                    + context.settings.getLeaseDuration().toNanos();
+            lease.copies.values().removeIf(copy -> !store.restore(copy));
+            restored.addAll(lease.copies.values());
+        }
+        context.schedule(0, () -> verifyNextCopy(restored));
+    }
+
+    void writeSnapshot(Consumer<LogRecord> output) {
+        for (Lease lease : leases.values()) {
+            lease.copies.values().stream()
+                    .filter(HeldCopy::isOnDisk)
+                    .map(HeldCopy::toRecord)
+                    .forEach(output);
+        }
+    }
+
+    /** Finds copies that an old disk lacks before a read needs them, using at most half of the disk's time. */
+    private void verifyNextCopy(Queue<HeldCopy> copies) {
+        while (!copies.isEmpty() && copies.element().state != HeldCopy.State.UNVERIFIED) {
+            copies.remove();
+        }
+        HeldCopy copy = copies.poll();
+        if (copy == null) {
+            return;
+        }
+        long startNanos = context.getNanos();
+        Runnable proceed = () -> context.schedule(
+                Math.min(context.getNanos() - startNanos, Durations.SECOND), () -> verifyNextCopy(copies));
+        store.read(
+                copy,
+                0,
+                copy.length,
+                Callback.of(
+                        data -> {
+                            data.release();
+                            proceed.run();
+                        },
+                        failure -> {
+                            if (copy.state == HeldCopy.State.UNVERIFIED) {
+                                store.free(copy);
+                            }
+                            proceed.run();
+                        }));
+    }
+}

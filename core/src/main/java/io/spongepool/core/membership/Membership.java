@@ -1,0 +1,155 @@
+package io.spongepool.core.membership;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.message.Member;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.NodeSummary;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Reports this node to the trackers and keeps a bounded view of the cluster that outlives them. */
+public final class Membership {
+    private static final int MAX_VIEW_SIZE = 256;
+    private static final long START_UP_NANOS = 10 * Durations.SECOND;
+    private static final long START_UP_SAMPLE_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
+    private static final long ACTIVE_SAMPLE_INTERVAL_NANOS = Durations.SECOND;
+    private static final long IDLE_SAMPLE_INTERVAL_NANOS = 5 * Durations.SECOND;
+
+    private final NodeContext context;
+    private final RequestTable requests;
+    private final Supplier<NodeSummary> summarySupplier;
+    private final List<String> seeds;
+    private final Map<String, Member> view = new LinkedHashMap<>();
+    private Consumer<List<Member>> sampleListener = unused -> {};
+    private int seedIndex;
+    private int memberCount = 1;
+    private boolean sampling;
+    private long lastReportNanos = Durations.NEVER;
+    private long lastSampleNanos = Durations.NEVER;
+    private long lastAnswerNanos;
+
+    public Membership(NodeContext context, RequestTable requests, Supplier<NodeSummary> summarySupplier) {
+        this.context = context;
+        this.requests = requests;
+        this.summarySupplier = summarySupplier;
+        this.seeds = List.copyOf(context.settings.getSeeds());
+        this.seedIndex = context.environment.random().nextInt(Math.max(1, seeds.size()));
+    }
+
+    public void setSampleListener(Consumer<List<Member>> listener) {
+        sampleListener = listener;
+    }
+
+    public void onTick() {
+        // Nodes that start together miss each other's first reports.
+        boolean startingUp = context.getRunningNanos() < START_UP_NANOS;
+        long reportIntervalNanos = startingUp
+                ? START_UP_SAMPLE_INTERVAL_NANOS
+                : context.settings.getReportInterval().toNanos();
+        if (context.getNanos() - lastReportNanos >= reportIntervalNanos) {
+            lastReportNanos = context.getNanos();
+            PeerMessage report = new PeerMessage.Report(summarySupplier.get());
+            seeds.forEach(seed -> context.environment.network().send(seed, report));
+        }
+        sampleIfOlderThan(startingUp ? START_UP_SAMPLE_INTERVAL_NANOS : IDLE_SAMPLE_INTERVAL_NANOS);
+    }
+
+    /** Fetches a new sample unless the last one is recent. Owners call it while they place chunks. */
+    public void refreshSample() {
+        sampleIfOlderThan(ACTIVE_SAMPLE_INTERVAL_NANOS);
+    }
+
+    /** Lists the other members that any tracker or the cached view knows. One tracker alone may have just restarted. */
+    public void listAllMembers(Consumer<Collection<Member>> callback) {
+        Map<String, Member> members = new LinkedHashMap<>(view);
+        int[] pendingCount = {seeds.size()};
+        if (seeds.isEmpty()) {
+            callback.accept(members.values());
+        }
+        for (String seed : seeds) {
+            requests.sendToSeed(seed, id -> new PeerMessage.SampleRequest(id, PeerMessage.MAX_MEMBER_COUNT), reply -> {
+                if (reply instanceof PeerMessage.SampleReply sample) {
+                    excludeSelf(sample)
+                            .forEach(member -> members.put(member.node().address(), member));
+                }
+                if (--pendingCount[0] == 0) {
+                    callback.accept(members.values());
+                }
+            });
+        }
+    }
+
+    public void listSummaries(Callback<List<NodeSummary>> callback) {
+        if (seeds.isEmpty()) {
+            callback.onSuccess(List.of(summarySupplier.get()));
+        } else {
+            requestSummaries(seedIndex, seeds.size(), callback);
+        }
+    }
+
+    public void updateGauges() {
+        context.metrics.set(Metric.KNOWN_MEMBERS, memberCount);
+        context.metrics.set(
+                Metric.TRACKER_SILENCE_SECONDS,
+                seeds.isEmpty() ? 0 : (context.getRunningNanos() - lastAnswerNanos) / Durations.SECOND);
+    }
+
+    private void requestSummaries(int index, int remainingAttempts, Callback<List<NodeSummary>> callback) {
+        requests.sendToSeed(seeds.get(index % seeds.size()), PeerMessage.SummaryRequest::new, reply -> {
+            if (reply instanceof PeerMessage.SummaryReply summaries) {
+                callback.onSuccess(summaries.summaries());
+            } else if (remainingAttempts > 1) {
+                requestSummaries(index + 1, remainingAttempts - 1, callback);
+            } else {
+                callback.onFailure(
+                        new Failure(Failure.Kind.UNAVAILABLE, "No tracker answered; the seeds are " + seeds));
+            }
+        });
+    }
+
+    private void sampleIfOlderThan(long intervalNanos) {
+        if (sampling || seeds.isEmpty() || context.getNanos() - lastSampleNanos < intervalNanos) {
+            return;
+        }
+        sampling = true;
+        lastSampleNanos = context.getNanos();
+        int count = Math.min(PeerMessage.MAX_MEMBER_COUNT, context.settings.getWorkingSetSize() + 16);
+        requests.sendToSeed(seeds.get(seedIndex), id -> new PeerMessage.SampleRequest(id, count), reply -> {
+            sampling = false;
+            if (reply instanceof PeerMessage.SampleReply sample) {
+                onSample(sample);
+            } else {
+                seedIndex = (seedIndex + 1) % seeds.size();
+            }
+        });
+    }
+
+    private void onSample(PeerMessage.SampleReply sample) {
+        lastAnswerNanos = context.getRunningNanos();
+        memberCount = Math.max(1, sample.memberCount());
+        List<Member> members = excludeSelf(sample);
+        for (Member member : members) {
+            view.remove(member.node().address());
+            view.put(member.node().address(), member);
+        }
+        while (view.size() > MAX_VIEW_SIZE) {
+            view.remove(view.keySet().iterator().next());
+        }
+        sampleListener.accept(members);
+    }
+
+    private List<Member> excludeSelf(PeerMessage.SampleReply sample) {
+        return sample.members().stream()
+                .filter(member -> !member.node().address().equals(context.self.address()))
+                .toList();
+    }
+}

@@ -1,0 +1,190 @@
+package io.spongepool.core.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Admits appends to staging, in order within a session and in turn between sessions. This is the back-pressure. */
+final class AppendQueue {
+    private static final long ALLOCATION_RETRY_NANOS = 10 * Durations.MILLISECOND;
+    private static final long ALLOCATION_TIMEOUT_NANOS = 10 * Durations.SECOND;
+
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final CopyLedger ledger;
+    private final StagingFlusher flusher;
+    private final Trigger progress;
+    private final Map<Session, Deque<Append>> queues = new LinkedHashMap<>();
+    private final List<Session> blockedSessions = new ArrayList<>();
+    private long lastAllocationFailureNanos = Durations.NEVER;
+    private long firstAllocationFailureNanos = Durations.NEVER;
+
+    AppendQueue(NodeContext context, Capacity capacity, CopyLedger ledger, StagingFlusher flusher, Trigger progress) {
+        this.context = context;
+        this.capacity = capacity;
+        this.ledger = ledger;
+        this.flusher = flusher;
+        this.progress = progress;
+    }
+
+    void enqueue(Append append) {
+        getQueue(append).add(append);
+        progress.request();
+    }
+
+    /** Returns whether an append waits for staging space. */
+    boolean isBlocked() {
+        return !blockedSessions.isEmpty();
+    }
+
+    /** Returns whether tmpfs, and not the staging limit, has recently refused a slot. */
+    boolean isAllocationFailing() {
+        return context.getNanos() - lastAllocationFailureNanos < NodeContext.TICK_NANOS;
+    }
+
+    void admitAppends() {
+        blockedSessions.clear();
+        if (queues.isEmpty()) {
+            return;
+        }
+        // Space that an earlier session waits for is not given to a later one.
+        long promisedBytes = 0;
+        Queue<Session> sessions = new ArrayDeque<>(queues.keySet());
+        while (!sessions.isEmpty()) {
+            Session session = sessions.remove();
+            Append append = requireNonNull(queues.get(session)).element();
+            if (append.file().state == OwnedFile.State.APPENDING) {
+                continue;
+            }
+            Failure failure = validate(append);
+            StagingWrite write =
+                    failure != null || isApplied(append) ? null : new StagingWrite(context, ledger, append);
+            if (write != null && !hasRoom(session, write.getRequiredBytes(), promisedBytes)) {
+                blockedSessions.add(session);
+                promisedBytes += isOverShare(session) ? 0 : write.getRequiredBytes();
+                continue;
+            }
+            if (removeHead(session)) {
+                sessions.add(session);
+            }
+            if (write != null) {
+                write.start(applied -> onWriteComplete(append, applied));
+            } else if (failure != null) {
+                append.fail(failure);
+            } else {
+                append.succeed();
+            }
+        }
+    }
+
+    /** Refuses the appends that the last {@link #admitAppends} left waiting. */
+    void refuseBlockedAppends(String reason) {
+        for (Session session : blockedSessions) {
+            Append append = requireNonNull(queues.get(session)).element();
+            removeHead(session);
+            refuse(append, reason);
+        }
+        blockedSessions.clear();
+        progress.request();
+    }
+
+    private Deque<Append> getQueue(Append append) {
+        return queues.computeIfAbsent(append.file().session, unused -> new ArrayDeque<>());
+    }
+
+    /** Removes the session's first append, gives the turn to the other sessions, and returns whether it has more. */
+    private boolean removeHead(Session session) {
+        Deque<Append> queue = requireNonNull(queues.remove(session));
+        queue.remove();
+        if (!queue.isEmpty()) {
+            queues.put(session, queue);
+        }
+        return !queue.isEmpty();
+    }
+
+    private boolean hasRoom(Session session, long requiredBytes, long promisedBytes) {
+        return requiredBytes == 0
+                || (ledger.stagedBytes.get() + promisedBytes + requiredBytes <= context.settings.getStagingBytes()
+                        && !isOverShare(session)
+                        && context.getNanos() - lastAllocationFailureNanos >= ALLOCATION_RETRY_NANOS);
+    }
+
+    private boolean isOverShare(Session session) {
+        return session.stagedBytes.get() > ledger.getStagingShareBytes()
+                && ledger.stagedBytes.get() > context.settings.getStagingBytes() * 3 / 4;
+    }
+
+    private static boolean isApplied(Append append) {
+        OwnedFile file = append.file();
+        // An empty append is logged even so, because it may be the one that creates the file.
+        return file.isSealed() || (!append.seal() && append.getEndOffset() <= file.length && file.length > 0);
+    }
+
+    private @Nullable Failure validate(Append append) {
+        OwnedFile file = append.file();
+        if (file.isDeleted()) {
+            return file.createDeletedFailure();
+        }
+        boolean grows = append.getEndOffset() > file.length;
+        if (file.isSealed() && grows) {
+            return new Failure(Failure.Kind.INVALID_REQUEST, "File " + file.id + " is sealed at length " + file.length);
+        }
+        if (append.offset() > file.length || (append.seal() && append.getEndOffset() < file.length)) {
+            return new Failure(
+                    Failure.Kind.INVALID_REQUEST,
+                    "Append at offset " + append.offset() + " does not continue file " + file.id + " of length "
+                            + file.length);
+        }
+        return grows && !context.environment.metadataLog().canGrow() ? SessionTable.LOG_FULL : null;
+    }
+
+    private void onWriteComplete(Append append, boolean applied) {
+        progress.request();
+        if (applied) {
+            firstAllocationFailureNanos = Durations.NEVER;
+            flusher.onStaged(append.file());
+            append.succeed();
+        } else if (append.file().isDeleted()) {
+            append.fail(append.file().createDeletedFailure());
+        } else {
+            onAllocationFailure(append);
+        }
+    }
+
+    private void onAllocationFailure(Append append) {
+        long now = context.getNanos();
+        if (firstAllocationFailureNanos == Durations.NEVER || now - lastAllocationFailureNanos > Durations.SECOND) {
+            firstAllocationFailureNanos = now;
+        }
+        lastAllocationFailureNanos = now;
+        capacity.recordMemoryFailure();
+        context.schedule(ALLOCATION_RETRY_NANOS, progress::request);
+        if (now - firstAllocationFailureNanos < ALLOCATION_TIMEOUT_NANOS) {
+            getQueue(append).addFirst(append);
+        } else {
+            refuse(append, "The tmpfs of the node's memory directory has no room for staging");
+        }
+    }
+
+    private void refuse(Append append, String reason) {
+        context.metrics.increment(Metric.REFUSED_APPENDS_TOTAL);
+        context.environment
+                .eventLog()
+                .warn("Refused an append of task "
+                        + append.file().session.descriptor.taskName() + ": " + reason);
+        append.fail(new Failure(Failure.Kind.NO_SPACE, reason));
+    }
+}

@@ -1,0 +1,114 @@
+package io.spongepool.core.owner;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.membership.Membership;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Asks every member for its capacity before an append is refused, and adopts those with space. */
+final class CapacitySweep {
+    private static final int MAX_CONCURRENT_PROBES = 64;
+    private static final long MIN_INTERVAL_NANOS = 100 * Durations.MILLISECOND;
+    private static final long INTERVAL_PER_MEMBER_NANOS = 5 * Durations.MILLISECOND;
+
+    /** A holder with space that stopped answering this recently may only be restarting. */
+    private static final long RESTART_NANOS = 35 * Durations.SECOND;
+
+    /** Told when fewer than the two machines that a chunk and its parity need have a slot of {@code slotBytes}. */
+    interface FullListener {
+        void onFull(int slotBytes, int answerCount);
+    }
+
+    private final NodeContext context;
+    private final Membership membership;
+    private final RequestTable requests;
+    private final HolderTable holders;
+    private final WorkingSet workingSet;
+    private final DestinationSelector selector;
+    private final FullListener listener;
+    private final Queue<NodeInfo> unprobedNodes = new ArrayDeque<>();
+    private final Set<String> machinesWithSpace = new HashSet<>();
+    private boolean running;
+    private int probeCount;
+    private int answerCount;
+    private long nextStartNanos = Durations.NEVER;
+
+    CapacitySweep(
+            NodeContext context,
+            Membership membership,
+            RequestTable requests,
+            HolderTable holders,
+            WorkingSet workingSet,
+            DestinationSelector selector,
+            FullListener listener) {
+        this.context = context;
+        this.membership = membership;
+        this.requests = requests;
+        this.holders = holders;
+        this.workingSet = workingSet;
+        this.selector = selector;
+        this.listener = listener;
+    }
+
+    /** Starts a sweep unless one is running or has just ended. */
+    void requestSweep(int slotBytes) {
+        if (running || context.getNanos() < nextStartNanos) {
+            return;
+        }
+        running = true;
+        answerCount = 0;
+        machinesWithSpace.clear();
+        context.schedule(
+                0,
+                () -> membership.listAllMembers(members -> {
+                    Set<NodeInfo> nodes = new LinkedHashSet<>();
+                    holders.getHolders().forEach(holder -> nodes.add(holder.node));
+                    members.forEach(member -> nodes.add(member.node()));
+                    unprobedNodes.addAll(nodes);
+                    probeMembers(slotBytes);
+                }));
+    }
+
+    private void probeMembers(int slotBytes) {
+        if (machinesWithSpace.size() > 2 * context.settings.getStripeWidth()) {
+            unprobedNodes.clear();
+        }
+        while (probeCount < MAX_CONCURRENT_PROBES && !unprobedNodes.isEmpty()) {
+            NodeInfo node = unprobedNodes.remove();
+            probeCount++;
+            requests.send(node, PeerMessage.Probe::new, RequestTable.CONTROL_TIMEOUT_NANOS, reply -> {
+                probeCount--;
+                onProbeResult(node, reply == null ? null : reply.load(), slotBytes);
+                probeMembers(slotBytes);
+            });
+        }
+        if (probeCount == 0) {
+            running = false;
+            nextStartNanos = context.getNanos() + MIN_INTERVAL_NANOS + answerCount * INTERVAL_PER_MEMBER_NANOS;
+            if (machinesWithSpace.size() < 2) {
+                listener.onFull(slotBytes, answerCount);
+            }
+        }
+    }
+
+    private void onProbeResult(NodeInfo node, @Nullable Load load, int slotBytes) {
+        RemoteHolder holder = holders.getOrCreate(node);
+        if (load != null) {
+            answerCount++;
+            holders.recordReply(holder, load);
+        }
+        if (selector.hasSpace(holder, slotBytes) && !holder.isUnreachableFor(RESTART_NANOS, context)) {
+            machinesWithSpace.add(node.machineId());
+            workingSet.adopt(holder, member -> member.isUnreachable() || !selector.hasSpace(member, slotBytes));
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package io.spongepool.core.owner;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.api.ReadMode;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Serves tasks' reads, and prefetches for sequential readers with an equal share of the cache for each file. */
+final class FileReader {
+    private static final long MAX_PREFETCH_CHUNKS = 48;
+    private static final int INITIAL_PREFETCH_CHUNKS = 2;
+    private static final int PREFETCH_GROWTH_FACTOR = 4;
+
+    /** The sequential access to one file. */
+    private static final class Cursor {
+        long nextOffset;
+        long prefetchOffset;
+        long sequentialBytes;
+        long lastReadNanos;
+    }
+
+    private final NodeContext context;
+    private final ReadCache cache;
+    private final RangeFetcher fetcher;
+
+    /** Least recently read first. */
+    private final Map<OwnedFile, Cursor> cursors = new LinkedHashMap<>(16, 0.75f, true);
+
+    FileReader(NodeContext context, ReadCache cache, RangeFetcher fetcher) {
+        this.context = context;
+        this.cache = cache;
+        this.fetcher = fetcher;
+    }
+
+    /** Reads a non-empty range within a sealed file. */
+    void read(OwnedFile file, long offset, int length, ReadMode mode, Callback<List<Payload>> callback) {
+        long end = offset + length;
+        if (mode == ReadMode.VERIFY) {
+            forgetFile(file);
+        }
+        Cursor cursor = mode == ReadMode.SEQUENTIAL ? advanceCursor(file, offset, end) : null;
+        List<ChunkRange> parts = new ArrayList<>(2);
+        for (long position = offset;
+                position < end;
+                position = parts.get(parts.size() - 1).getFileEnd()) {
+            ReadCache.Extent extent = cache.findExtent(file, position);
+            parts.add(clipRange(file, position, extent == null ? end : Math.min(end, extent.range.getFileEnd())));
+        }
+        PayloadCollector collector = new PayloadCollector(
+                parts.size(),
+                Callback.of(
+                        payloads -> {
+                            context.metrics.add(Metric.READ_BYTES_TOTAL, length);
+                            callback.onSuccess(payloads);
+                        },
+                        failure -> {
+                            if (!file.isDeleted()) {
+                                context.metrics.increment(Metric.FAILED_READS_TOTAL);
+                                context.environment
+                                        .eventLog()
+                                        .warn("A read of task " + file.session.descriptor.taskName() + " failed: "
+                                                + failure.message());
+                            }
+                            callback.onFailure(failure);
+                        }));
+        for (int index = 0; index < parts.size(); index++) {
+            readPart(parts.get(index), mode, collector.createCallback(index));
+        }
+        if (cursor != null && !file.isDeleted()) {
+            prefetch(file, cursor);
+        }
+        if (end == file.length) {
+            cursors.remove(file);
+        }
+    }
+
+    void forgetFile(OwnedFile file) {
+        cursors.remove(file);
+        cache.removeFile(file);
+    }
+
+    void onTick() {
+        Iterator<Cursor> iterator = cursors.values().iterator();
+        while (iterator.hasNext() && context.getRunningNanos() - iterator.next().lastReadNanos > ReadCache.IDLE_NANOS) {
+            iterator.remove();
+        }
+        cache.onTick();
+    }
+
+    private void readPart(ChunkRange part, ReadMode mode, Callback<Payload> callback) {
+        Chunk chunk = part.chunk();
+        if (mode == ReadMode.VERIFY) {
+            fetcher.fetch(
+                    ChunkRange.ofWholeChunk(chunk),
+                    RangeFetcher.Mode.VERIFIED_READ,
+                    Callback.of(
+                            data -> {
+                                Payload slice = data.slice(part.offset(), part.length());
+                                data.release();
+                                callback.onSuccess(slice);
+                            },
+                            callback::onFailure));
+            return;
+        }
+        ReadCache.Extent extent = cache.findExtent(chunk.file, part.getFileStart());
+        if (extent != null) {
+            cache.consume(extent, part, callback);
+        } else if (chunk.isInLocalMemory()) {
+            fetcher.fetch(part, RangeFetcher.Mode.READ, callback);
+        } else {
+            long end = mode == ReadMode.SEQUENTIAL ? getPieceEnd(chunk, part.getFileEnd() - 1) : part.getFileEnd();
+            cache.consume(loadExtent(clipRange(chunk.file, part.getFileStart(), end)), part, callback);
+        }
+    }
+
+    private Cursor advanceCursor(OwnedFile file, long offset, long end) {
+        Cursor cursor = cursors.computeIfAbsent(file, unused -> new Cursor());
+        if (offset != cursor.nextOffset) {
+            cursor.prefetchOffset = 0;
+            // A hit means that several sequential readers alternate; a miss means a seek.
+            if (cache.findExtent(file, offset) == null) {
+                cursor.sequentialBytes = 0;
+            }
+        }
+        cursor.nextOffset = end;
+        cursor.sequentialBytes += end - offset;
+        cursor.lastReadNanos = context.getRunningNanos();
+        return cursor;
+    }
+
+    private void prefetch(OwnedFile file, Cursor cursor) {
+        long chunkBytes = context.settings.getChunkBytes();
+        // The depth grows with use, so that the first files of a merge leave budget for those opened after them.
+        boolean fromStart = cursor.sequentialBytes == cursor.nextOffset;
+        long earnedBytes = (fromStart ? Math.min(INITIAL_PREFETCH_CHUNKS * chunkBytes, getShareBytes() / 4) : 0)
+                + PREFETCH_GROWTH_FACTOR * cursor.sequentialBytes;
+        long depthBytes =
+                Math.min(Math.min(earnedBytes, getShareBytes()), MAX_PREFETCH_CHUNKS * Math.max(chunkBytes, 128 << 10));
+        long position = Math.max(cursor.nextOffset, cursor.prefetchOffset);
+        while (position < Math.min(file.length, cursor.nextOffset + depthBytes)) {
+            Chunk chunk = file.findChunk(position);
+            ReadCache.Extent extent = cache.findExtent(file, position);
+            if (extent != null) {
+                position = extent.range.getFileEnd();
+            } else if (chunk.location instanceof Location.Staged) {
+                // It may leave this node before it is read, so the next read looks again.
+                break;
+            } else if (chunk.isInLocalMemory()) {
+                position = chunk.getEndOffset();
+            } else {
+                ChunkRange range = clipRange(file, position, getPieceEnd(chunk, position));
+                if (range.getFileEnd() > cursor.nextOffset + getShareBytes() || !cache.canPrefetch(range.length())) {
+                    break;
+                }
+                position = loadExtent(range).range.getFileEnd();
+            }
+        }
+        cursor.prefetchOffset = position;
+    }
+
+    private ReadCache.Extent loadExtent(ChunkRange range) {
+        return cache.load(range, callback -> fetcher.fetch(range, RangeFetcher.Mode.READ, callback));
+    }
+
+    /** Returns the range from {@code start} to {@code end}, the chunk's end or the next extent, whichever is first. */
+    private ChunkRange clipRange(OwnedFile file, long start, long end) {
+        Chunk chunk = file.findChunk(start);
+        return ChunkRange.ofFileRange(
+                chunk, start, Math.min(Math.min(end, chunk.getEndOffset()), cache.findNextStart(file, start)));
+    }
+
+    /** Returns the end of the aligned transfer that contains {@code offset}. Two transfers fit a file's share. */
+    private long getPieceEnd(Chunk chunk, long offset) {
+        long pieceBytes = Long.highestOneBit(Math.max(CoreSettings.MIN_CHUNK_BYTES, getShareBytes() / 2));
+        return chunk.offset + ((offset - chunk.offset) / pieceBytes + 1) * pieceBytes;
+    }
+
+    private long getShareBytes() {
+        return context.settings.getReadBufferBytes() / 8 * 7 / Math.max(1, cursors.size());
+    }
+}

@@ -1,0 +1,212 @@
+package io.spongepool.core.owner;
+
+import io.spongepool.core.api.SpillService;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.membership.Membership;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.TierBytes;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The role of a node that keeps its local tasks' files. It wires the state machines and runs them in priority order. */
+public final class Owner {
+    private final NodeContext context;
+    private final Trigger progress;
+    private final OwnerIdentity identity;
+    private final HolderTable holders;
+    private final WorkingSet workingSet;
+    private final CopyLedger ledger;
+    private final LeaseRenewer leases;
+    private final Mover mover;
+    private final CapacitySweep sweep;
+    private final StagingFlusher flusher;
+    private final AppendQueue appends;
+    private final ReadCache cache;
+    private final FileReader reader;
+    private final Relocator relocator;
+    private final Repairer repairer;
+    private final SessionTable sessions;
+    private final OwnerRecovery recovery;
+    private final SpillService frontend;
+    private TierBytes lastPlacedBytes = TierBytes.ZERO;
+    private TierBytes placementRates = TierBytes.ZERO;
+    private long lastRateNanos;
+
+    public Owner(NodeContext context, Capacity capacity, RequestTable requests, Membership membership) {
+        this.context = context;
+        progress = new Trigger(context.environment.scheduler(), this::makeProgress);
+        identity = new OwnerIdentity(context.environment.random());
+        holders = new HolderTable(context, requests, progress);
+        workingSet = new WorkingSet(context, capacity, holders, membership);
+        membership.setSampleListener(workingSet::onSample);
+        ledger = new CopyLedger(context, capacity, holders, identity, progress);
+        leases = new LeaseRenewer(context, holders, identity, ledger);
+        DestinationSelector selector = new DestinationSelector(context, capacity, workingSet);
+        mover = new Mover(context, capacity, holders, identity, ledger, selector, progress);
+        sweep = new CapacitySweep(context, membership, requests, holders, workingSet, selector, this::onClusterFull);
+        flusher = new StagingFlusher(
+                context,
+                ledger,
+                workingSet,
+                mover,
+                new TierPolicy(context, capacity, ledger, selector, mover),
+                progress);
+        appends = new AppendQueue(context, capacity, ledger, flusher, progress);
+        cache = new ReadCache(context);
+        CopyReader copyReader = new CopyReader(context, holders, identity, ledger);
+        Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, cache);
+        RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);
+        reader = new FileReader(context, cache, fetcher);
+        relocator = new Relocator(context, capacity, ledger, selector, sweep, fetcher, mover, progress);
+        repairer = new Repairer(context, holders, ledger, rebuilder, relocator);
+        sessions = new SessionTable(context, this::releaseFile);
+        recovery = new OwnerRecovery(context, identity, sessions, ledger);
+        frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);
+    }
+
+    public SpillService getSpillService() {
+        return frontend;
+    }
+
+    public void replay(LogRecord record) {
+        recovery.replay(record);
+    }
+
+    public void finishRecovery() {
+        recovery.restoreChunks();
+    }
+
+    public void writeSnapshot(Consumer<LogRecord> output) {
+        recovery.writeSnapshot(output);
+    }
+
+    /** Reaps the sessions that died while the node was down, before any lease is renewed, and resumes the others. */
+    public void start() {
+        sessions.reapDeadSessions(true);
+        sessions.getSessions().forEach(session -> session.files.values().forEach(flusher::onStaged));
+    }
+
+    public void onTick() {
+        sessions.onTick();
+        holders.onTick();
+        workingSet.onTick();
+        leases.onTick();
+        reader.onTick();
+        repairer.onTick();
+        updatePlacementRates();
+        makeProgress();
+    }
+
+    public void onEvict(NodeInfo sender, PeerMessage.Evict evict) {
+        if (evict.ownerId() == identity.getOwnerId()) {
+            relocator.onEvict(holders.getOrCreate(sender), evict.sequences());
+        }
+    }
+
+    public void onDisconnect(String address) {
+        holders.onDisconnect(address);
+    }
+
+    public int closeContainerSessions(String containerId) {
+        return sessions.reapSessions(
+                session -> !containerId.isEmpty()
+                        && session.descriptor.containerId().equals(containerId),
+                "its container has stopped");
+    }
+
+    /** Returns the sessions in descending order of size. */
+    public List<SessionStatus> listSessions() {
+        return sessions.getSessions().stream()
+                .map(Session::getStatus)
+                .sorted(Comparator.comparingLong(status -> -status.storedBytes().getTotal()))
+                .toList();
+    }
+
+    public TierBytes getPlacedBytes() {
+        return ledger.getPlacedBytes();
+    }
+
+    public TierBytes getPlacementRates() {
+        return placementRates;
+    }
+
+    public int countDegradedStripes() {
+        return repairer.countDegradedStripes();
+    }
+
+    public void updateGauges() {
+        context.metrics.set(Metric.SESSIONS, sessions.getSessions().size());
+        context.metrics.set(
+                Metric.FILES,
+                sessions.getSessions().stream()
+                        .mapToLong(session -> session.files.size())
+                        .sum());
+        context.metrics.set(Metric.STAGING_BYTES, ledger.stagedBytes.get());
+        context.metrics.set(Metric.STAGING_LIMIT_BYTES, context.settings.getStagingBytes());
+        context.metrics.set(Metric.READ_BUFFER_BYTES, cache.getUsedBytes());
+        holders.updateGauges();
+    }
+
+    private void makeProgress() {
+        relocator.startEvictions(appends.isAllocationFailing());
+        mover.dispatchWaitingMoves();
+        appends.admitAppends();
+        flusher.flush(appends.isBlocked());
+        repairer.startRepairs();
+        if (appends.isBlocked() && flusher.getUnplaceableSlotBytes() > 0) {
+            sweep.requestSweep(flusher.getUnplaceableSlotBytes());
+        }
+    }
+
+    private void onClusterFull(int slotBytes, int memberCount) {
+        // Space may have been freed during the sweep.
+        makeProgress();
+        if (flusher.getUnplaceableSlotBytes() >= slotBytes && !ledger.hasUnansweredDeletes()) {
+            appends.refuseBlockedAppends("No tier has room for a chunk of " + slotBytes
+                    + " bytes with its parity and disk backing, on this node or on the " + memberCount
+                    + " other nodes that answered");
+        }
+    }
+
+    /** Frees a file whose deletion is logged. */
+    private void releaseFile(OwnedFile file) {
+        file.state = OwnedFile.State.DELETED;
+        flusher.onDeleted(file);
+        for (Chunk chunk : file.chunks) {
+            // The parity of an uncommitted stripe is reachable only through its data chunks.
+            if (chunk.stripe != null) {
+                cancelMove(chunk.stripe.getParity());
+            }
+            cancelMove(chunk);
+        }
+        file.forEachChunk(ledger::delete);
+        reader.forgetFile(file);
+        progress.request();
+    }
+
+    private void cancelMove(Chunk chunk) {
+        if (chunk.move != null) {
+            mover.cancelMove(chunk, chunk.file.createDeletedFailure());
+        }
+    }
+
+    private void updatePlacementRates() {
+        long elapsedNanos = context.getRunningNanos() - lastRateNanos;
+        if (elapsedNanos >= Durations.SECOND) {
+            TierBytes placedBytes = ledger.getPlacedBytes();
+            placementRates = TierBytes.from(tier -> (long)
+                    ((double) (placedBytes.get(tier) - lastPlacedBytes.get(tier)) * Durations.SECOND / elapsedNanos));
+            lastPlacedBytes = placedBytes;
+            lastRateNanos = context.getRunningNanos();
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.spongepool.core.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.log.LogRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Converts between the owner's state and the records of the metadata log. */
+final class OwnerRecovery {
+    private static final int MAX_CHUNKS_PER_RECORD = 1024;
+
+    private final NodeContext context;
+    private final OwnerIdentity identity;
+    private final SessionTable sessions;
+    private final CopyLedger ledger;
+    private final Map<Long, Session> sessionsByNumber = new HashMap<>();
+
+    OwnerRecovery(NodeContext context, OwnerIdentity identity, SessionTable sessions, CopyLedger ledger) {
+        this.context = context;
+        this.identity = identity;
+        this.sessions = sessions;
+        this.ledger = ledger;
+    }
+
+    void replay(LogRecord record) {
+        if (record instanceof LogRecord.Started started) {
+            identity.restore(started);
+        } else if (record instanceof LogRecord.SessionOpened opened) {
+            sessionsByNumber.computeIfAbsent(
+                                    opened.sessionNumber(), number -> sessions.add(number, opened.descriptor()))
+                            .writtenBytes =
+                    opened.writtenBytes();
+        } else if (record instanceof LogRecord.SessionClosed closed) {
+            sessions.remove(getSession(closed.sessionNumber()));
+            sessionsByNumber.remove(closed.sessionNumber());
+        } else if (record instanceof LogRecord.FileUpdated updated) {
+            OwnedFile file = getOrCreateFile(updated.sessionNumber(), updated.fileId());
+            updated.chunks().forEach(state -> applyChunkState(file, state));
+            file.state = updated.sealed() ? OwnedFile.State.SEALED : OwnedFile.State.OPEN;
+        } else if (record instanceof LogRecord.StripeCommitted committed) {
+            OwnedFile file = getOrCreateFile(committed.sessionNumber(), committed.fileId());
+            Stripe.join(committed.members().stream()
+                    .map(state -> applyChunkState(file, state))
+                    .toList());
+        } else if (record instanceof LogRecord.FileDeleted deleted) {
+            OwnedFile file = getSession(deleted.sessionNumber()).files.remove(deleted.fileId());
+            if (file != null) {
+                file.chunks.forEach(Chunk::clearLocation);
+            }
+        }
+    }
+
+    /** Claims the storage of the replayed chunks and accounts for it. */
+    void restoreChunks() {
+        sessionsByNumber.clear();
+        for (Session session : sessions.getSessions()) {
+            for (OwnedFile file : session.files.values()) {
+                for (Chunk chunk : file.chunks) {
+                    chunk.offset = file.length;
+                    file.length += chunk.length;
+                }
+                file.forEachChunk(this::restoreChunk);
+            }
+        }
+    }
+
+    void writeSnapshot(Consumer<LogRecord> output) {
+        output.accept(identity.toRecord());
+        for (Session session : sessions.getSessions()) {
+            output.accept(session.toRecord());
+            session.files.values().forEach(file -> writeFile(file, output));
+            // Replaying the files counts their bytes as written again.
+            output.accept(session.toRecord());
+        }
+    }
+
+    private static void writeFile(OwnedFile file, Consumer<LogRecord> output) {
+        List<Chunk> batch = new ArrayList<>();
+        for (Chunk chunk : file.chunks) {
+            if (chunk.stripe == null || chunk.location instanceof Location.Staged) {
+                batch.add(chunk);
+            }
+            if (batch.size() == MAX_CHUNKS_PER_RECORD) {
+                output.accept(file.toRecord(batch));
+                batch.clear();
+            }
+        }
+        output.accept(file.toRecord(batch));
+        file.parityChunks
+                .values()
+                .forEach(parity -> output.accept(requireNonNull(parity.stripe).toRecord()));
+    }
+
+    private void restoreChunk(Chunk chunk) {
+        boolean exists = !(chunk.location instanceof Location.Missing);
+        if (chunk.location instanceof Location.MemorySlot slot) {
+            exists = context.environment.localMemory().restore(slot.address(), slot.capacity());
+        } else if (chunk.location instanceof Location.LocalDisk slot) {
+            exists = context.environment.disk().restore(slot.address(), chunk.getSlotBytes());
+        }
+        if (!exists) {
+            chunk.update(chunk.length, Chunk.NO_LOCATION);
+            ledger.markDamaged(chunk, chunk.location);
+            return;
+        }
+        ledger.reserve(chunk, chunk.location);
+        ledger.register(chunk);
+        if (chunk.location instanceof Location.Staged) {
+            chunk.file.readyChunks.add(chunk);
+        }
+    }
+
+    private static Chunk applyChunkState(OwnedFile file, LogRecord.ChunkState state) {
+        while (file.chunks.size() <= state.index()) {
+            file.chunks.add(new Chunk(file, file.chunks.size()));
+        }
+        Chunk chunk = state.index() >= 0
+                ? file.chunks.get(state.index())
+                : file.parityChunks.computeIfAbsent(state.index(), index -> new Chunk(file, index));
+        chunk.checksum = state.checksum();
+        chunk.update(state.length(), state.location());
+        return chunk;
+    }
+
+    private OwnedFile getOrCreateFile(long sessionNumber, long fileId) {
+        Session session = getSession(sessionNumber);
+        return session.files.computeIfAbsent(fileId, id -> new OwnedFile(session, id));
+    }
+
+    private Session getSession(long number) {
+        Session session = sessionsByNumber.get(number);
+        if (session == null) {
+            throw new IllegalStateException("The metadata log refers to session " + number + ", which it never opened");
+        }
+        return session;
+    }
+}

@@ -1,0 +1,187 @@
+package io.spongepool.core.owner;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Obtains a range from the chunk's own copy or by a rebuild, whichever succeeds first. */
+final class RangeFetcher {
+    private static final long RETRY_DELAY_NANOS = 200 * Durations.MILLISECOND;
+
+    /** The rounds that may fail with every holder reachable before the data counts as lost. */
+    private static final int MAX_CONCLUSIVE_ROUNDS = 3;
+
+    enum Mode {
+        /** For a task, whose client verifies the bytes. Waits up to a lease for unreachable holders. */
+        READ,
+        /** The same, but verifies the whole chunk here. */
+        VERIFIED_READ,
+        /** Verifies the whole chunk and tries each source once, since the caller retries. */
+        MOVE
+    }
+
+    private final NodeContext context;
+    private final HolderTable holders;
+    private final CopyLedger ledger;
+    private final CopyReader copyReader;
+    private final Rebuilder rebuilder;
+
+    RangeFetcher(
+            NodeContext context, HolderTable holders, CopyLedger ledger, CopyReader copyReader, Rebuilder rebuilder) {
+        this.context = context;
+        this.holders = holders;
+        this.ledger = ledger;
+        this.copyReader = copyReader;
+        this.rebuilder = rebuilder;
+    }
+
+    /** Fetches {@code range}. The callback runs in a later task. */
+    void fetch(ChunkRange range, Mode mode, Callback<Payload> callback) {
+        new Round(range, mode, context.getRunningNanos(), 0, callback).start();
+    }
+
+    /** One attempt at each of the two sources. */
+    private final class Round {
+        private final ChunkRange range;
+        private final Chunk chunk;
+        private final Mode mode;
+        private final long startNanos;
+        private final int conclusiveRounds;
+        private final Callback<Payload> callback;
+        private boolean copyStarted;
+        private boolean rebuildStarted;
+        private boolean finished;
+        private @Nullable Failure copyFailure;
+        private @Nullable Failure rebuildFailure;
+
+        Round(ChunkRange range, Mode mode, long startNanos, int conclusiveRounds, Callback<Payload> callback) {
+            this.range = range;
+            this.chunk = range.chunk();
+            this.mode = mode;
+            this.startNanos = startNanos;
+            this.conclusiveRounds = conclusiveRounds;
+            this.callback = callback;
+        }
+
+        void start() {
+            if (rebuilder.isSuspect(chunk) && rebuilder.hasHealthySiblings(chunk)) {
+                startRebuild();
+                context.schedule(2 * holders.getHedgeDelayNanos(), this::readCopy);
+            } else {
+                readCopy();
+            }
+        }
+
+        private void readCopy() {
+            if (finished || copyStarted) {
+                return;
+            }
+            copyStarted = true;
+            Location location = chunk.location;
+            copyReader.read(range, Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
+            if (location instanceof Location.Remote remote && !rebuildStarted) {
+                holders.watchRequest(
+                        holders.getOrCreate(remote.holder()), () -> !finished, () -> hedge(context.getRunningNanos()));
+            }
+        }
+
+        /** When several holders of a stripe look slow, the cause is usually this node, and a rebuild adds load. */
+        private void hedge(long firstHedgeNanos) {
+            if (finished) {
+                return;
+            }
+            if (rebuilder.hasHealthySiblings(chunk) || context.getRunningNanos() - firstHedgeNanos > Durations.SECOND) {
+                startRebuild();
+            } else {
+                context.schedule(holders.getHedgeDelayNanos(), () -> hedge(firstHedgeNanos));
+            }
+        }
+
+        private void verifyCopy(Payload data, Location location) {
+            if (mode == Mode.READ || chunk.stripe == null) {
+                succeed(data);
+                return;
+            }
+            context.environment.processor().computeChecksum(data.share(), checksum -> {
+                if (checksum == chunk.checksum) {
+                    succeed(data);
+                } else {
+                    data.release();
+                    ledger.markCorrupt(chunk, location);
+                    onCopyFailure(
+                            new Failure(Failure.Kind.UNAVAILABLE, "its copy in " + location.tier() + " is corrupt"));
+                }
+            });
+        }
+
+        private void onCopyFailure(Failure failure) {
+            copyFailure = failure;
+            startRebuild();
+            finishIfExhausted();
+        }
+
+        private void startRebuild() {
+            if (finished || rebuildStarted) {
+                return;
+            }
+            rebuildStarted = true;
+            rebuilder.rebuild(range, mode == Mode.READ, () -> !finished, Callback.of(this::succeed, failure -> {
+                rebuildFailure = failure;
+                readCopy();
+                finishIfExhausted();
+            }));
+        }
+
+        private void succeed(Payload data) {
+            if (finished) {
+                data.release();
+            } else {
+                finished = true;
+                callback.onSuccess(data);
+            }
+        }
+
+        private void finishIfExhausted() {
+            if (finished || copyFailure == null || rebuildFailure == null) {
+                return;
+            }
+            finished = true;
+            int rounds = conclusiveRounds + (mayRecover() ? 0 : 1);
+            boolean expired = context.getRunningNanos() - startNanos
+                    >= context.settings.getLeaseDuration().toNanos();
+            if (chunk.file.isDeleted()) {
+                callback.onFailure(chunk.file.createDeletedFailure());
+            } else if (mode == Mode.MOVE || expired || rounds >= MAX_CONCLUSIVE_ROUNDS) {
+                callback.onFailure(new Failure(
+                        Failure.Kind.UNAVAILABLE,
+                        "Chunk " + chunk.index + " of file " + chunk.file.id + " cannot be read ("
+                                + copyFailure.message() + ") or rebuilt (" + rebuildFailure.message() + ")"));
+            } else {
+                context.schedule(RETRY_DELAY_NANOS, new Round(range, mode, startNanos, rounds, callback)::start);
+            }
+        }
+
+        /** Returns whether an unreachable holder could still return with what is needed. */
+        private boolean mayRecover() {
+            List<Chunk> siblings = Rebuilder.listSiblings(chunk);
+            return mayReturn(chunk)
+                    || (siblings.stream().noneMatch(sibling -> sibling.damaged)
+                            && siblings.stream().anyMatch(this::mayReturn));
+        }
+
+        private boolean mayReturn(Chunk member) {
+            if (member.damaged || !(member.location instanceof Location.Remote remote)) {
+                return false;
+            }
+            RemoteHolder holder = holders.getOrCreate(remote.holder());
+            return (member == chunk || holder.isUnreachable())
+                    && !holder.isUnreachableFor(
+                            context.settings.getLeaseDuration().toNanos(), context);
+        }
+    }
+}

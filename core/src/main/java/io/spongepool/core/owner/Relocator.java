@@ -1,0 +1,129 @@
+package io.spongepool.core.owner;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.status.Metric;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Moves placed chunks: off a holder that reclaims or drains, out of a shrinking local pool, and for repair. */
+final class Relocator {
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final CopyLedger ledger;
+    private final DestinationSelector selector;
+    private final CapacitySweep sweep;
+    private final RangeFetcher fetcher;
+    private final Mover mover;
+    private final Trigger progress;
+
+    /** Go first, because only this node's disks are reserved for them. */
+    private final Set<Chunk> ownerBackedEvictions = new LinkedHashSet<>();
+
+    private final Set<Chunk> otherEvictions = new LinkedHashSet<>();
+    private final Set<Chunk> movingChunks = new HashSet<>();
+    private final ByteCounter evictionBytes = new ByteCounter("eviction buffers");
+    private final ByteCounter localEvictionBytes = new ByteCounter("local evictions");
+
+    Relocator(
+            NodeContext context,
+            Capacity capacity,
+            CopyLedger ledger,
+            DestinationSelector selector,
+            CapacitySweep sweep,
+            RangeFetcher fetcher,
+            Mover mover,
+            Trigger progress) {
+        this.context = context;
+        this.capacity = capacity;
+        this.ledger = ledger;
+        this.selector = selector;
+        this.sweep = sweep;
+        this.fetcher = fetcher;
+        this.mover = mover;
+        this.progress = progress;
+    }
+
+    /** Returns the buffer budget of evictions, and separately that of repairs. */
+    long getBufferLimitBytes() {
+        return context.settings.getReadBufferBytes() / 4;
+    }
+
+    void onEvict(RemoteHolder holder, List<Long> sequences) {
+        for (long sequence : sequences) {
+            Chunk chunk = holder.copies.get(sequence);
+            if (chunk != null && !movingChunks.contains(chunk)) {
+                (chunk.isOwnerBacked() ? ownerBackedEvictions : otherEvictions).add(chunk);
+            }
+        }
+        progress.request();
+    }
+
+    /** Starts queued evictions. With {@code tmpfsFull}, local memory yields its slots to staging. */
+    void startEvictions(boolean tmpfsFull) {
+        startRemoteEvictions(ownerBackedEvictions);
+        startRemoteEvictions(otherEvictions);
+        long excessBytes = Math.min(
+                getBufferLimitBytes(), capacity.localMemory.get() - (tmpfsFull ? 0 : capacity.getPoolLimitBytes()));
+        if (excessBytes <= 0) {
+            return;
+        }
+        for (Chunk chunk : ledger.localMemoryChunks) {
+            if (localEvictionBytes.get() >= excessBytes
+                    || (!movingChunks.contains(chunk) && !relocate(chunk, Move.Purpose.EVICTION, localEvictionBytes))) {
+                break;
+            }
+        }
+    }
+
+    /** Fetches, verifies and moves a chunk. Returns false if it is deleted, already moving or has no destination. */
+    boolean relocate(Chunk chunk, Move.Purpose purpose, ByteCounter buffers) {
+        if (chunk.file.isDeleted() || movingChunks.contains(chunk)) {
+            return false;
+        }
+        if (selector.select(chunk, purpose) == Destination.Local.NO_SPACE) {
+            if (chunk.stripe != null) {
+                sweep.requestSweep(chunk.getSlotBytes());
+            }
+            return false;
+        }
+        movingChunks.add(chunk);
+        buffers.add(chunk.getSlotBytes());
+        Runnable finish = () -> {
+            movingChunks.remove(chunk);
+            buffers.subtract(chunk.getSlotBytes());
+            progress.request();
+        };
+        Callback<Move> completion = Callback.of(
+                move -> {
+                    ownerBackedEvictions.remove(chunk);
+                    otherEvictions.remove(chunk);
+                    if (purpose == Move.Purpose.REPAIR) {
+                        context.metrics.increment(Metric.REPAIRED_CHUNKS_TOTAL);
+                    } else {
+                        context.metrics.add(Metric.MOVED_BYTES_TOTAL, chunk.length);
+                    }
+                    finish.run();
+                },
+                failure -> finish.run());
+        fetcher.fetch(
+                ChunkRange.ofWholeChunk(chunk),
+                RangeFetcher.Mode.MOVE,
+                Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
+        return true;
+    }
+
+    /** A chunk that cannot move now is dropped from the queue, since its holder asks again. */
+    private void startRemoteEvictions(Set<Chunk> queue) {
+        while (!queue.isEmpty() && evictionBytes.get() < getBufferLimitBytes()) {
+            Chunk chunk = queue.iterator().next();
+            queue.remove(chunk);
+            relocate(chunk, Move.Purpose.EVICTION, evictionBytes);
+        }
+    }
+}

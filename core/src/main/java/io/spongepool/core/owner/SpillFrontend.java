@@ -1,0 +1,195 @@
+package io.spongepool.core.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.api.ReadMode;
+import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.api.SpillService;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.SessionId;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the requests of local clients and passes them to the owner's state machines. */
+final class SpillFrontend implements SpillService {
+    private final NodeContext context;
+    private final SessionTable sessions;
+    private final AppendQueue appends;
+    private final FileReader reader;
+    private final Consumer<OwnedFile> fileReleaser;
+
+    SpillFrontend(
+            NodeContext context,
+            SessionTable sessions,
+            AppendQueue appends,
+            FileReader reader,
+            Consumer<OwnedFile> fileReleaser) {
+        this.context = context;
+        this.sessions = sessions;
+        this.appends = appends;
+        this.reader = reader;
+        this.fileReleaser = fileReleaser;
+    }
+
+    @Override
+    public void openSession(SessionDescriptor descriptor, Callback<SessionStatus> callback) {
+        if (sessions.find(descriptor.id()) == null) {
+            if (sessions.getSessions().size() >= MAX_SESSION_COUNT) {
+                callback.onFailure(new Failure(
+                        Failure.Kind.NO_SPACE, "The node has reached its limit of " + MAX_SESSION_COUNT + " sessions"));
+                return;
+            }
+            if (!context.environment.metadataLog().canGrow()) {
+                callback.onFailure(SessionTable.LOG_FULL);
+                return;
+            }
+            sessions.open(descriptor);
+        }
+        attachSession(descriptor.id(), descriptor.token(), descriptor.userId(), callback);
+    }
+
+    @Override
+    public void attachSession(
+            SessionId id, SessionDescriptor.Token token, int userId, Callback<SessionStatus> callback) {
+        Session session = findSession(id, callback);
+        if (session == null) {
+            return;
+        }
+        if (session.descriptor.token().matches(token) && session.descriptor.userId() == userId) {
+            session.attached = true;
+            callback.onSuccess(session.getStatus());
+        } else {
+            callback.onFailure(new Failure(
+                    Failure.Kind.ACCESS_DENIED, "The token or user " + userId + " does not match session " + id));
+        }
+    }
+
+    @Override
+    public void detachSession(SessionId id) {
+        Session session = sessions.find(id);
+        if (session != null && session.attached) {
+            session.attached = false;
+            session.detachNanos = context.getRunningNanos();
+        }
+    }
+
+    @Override
+    public void closeSession(SessionId id) {
+        Session session = sessions.find(id);
+        if (session != null) {
+            sessions.close(session);
+        }
+    }
+
+    @Override
+    public void getSessionStatus(SessionId id, Callback<SessionStatus> callback) {
+        Session session = findSession(id, callback);
+        if (session != null) {
+            callback.onSuccess(session.getStatus());
+        }
+    }
+
+    @Override
+    public void append(SessionId id, long fileId, long offset, Payload data, boolean seal, Callback<Long> callback) {
+        Session session = sessions.find(id);
+        Failure failure =
+                session == null ? createUnknownSessionFailure(id) : checkAppend(session, fileId, offset, data.length());
+        if (session == null || failure != null) {
+            data.release();
+            callback.onFailure(requireNonNull(failure));
+            return;
+        }
+        appends.enqueue(new Append(
+                session.files.computeIfAbsent(fileId, unused -> new OwnedFile(session, fileId)),
+                offset,
+                data,
+                seal,
+                callback));
+    }
+
+    @Override
+    public void read(
+            SessionId id, long fileId, long offset, int length, ReadMode mode, Callback<List<Payload>> callback) {
+        Session session = findSession(id, callback);
+        if (session == null) {
+            return;
+        }
+        OwnedFile file = session.files.get(fileId);
+        Failure rangeFailure = checkRange(offset, length);
+        if (file == null) {
+            callback.onFailure(createUnknownFileFailure(fileId));
+        } else if (rangeFailure != null) {
+            callback.onFailure(rangeFailure);
+        } else if (!file.isSealed()) {
+            callback.onFailure(new Failure(Failure.Kind.INVALID_REQUEST, "File " + fileId + " is not sealed"));
+        } else if (length > file.length - offset) {
+            callback.onFailure(new Failure(
+                    Failure.Kind.INVALID_REQUEST,
+                    "A read of " + length + " bytes at offset " + offset + " exceeds file " + fileId + " of length "
+                            + file.length));
+        } else if (length == 0) {
+            callback.onSuccess(List.of());
+        } else {
+            reader.read(file, offset, length, mode, callback);
+        }
+    }
+
+    @Override
+    public void deleteFile(SessionId id, long fileId) {
+        Session session = sessions.find(id);
+        OwnedFile file = session == null ? null : session.files.remove(fileId);
+        if (file != null) {
+            context.appendRecord(new LogRecord.FileDeleted(file.session.number, fileId));
+            fileReleaser.accept(file);
+        }
+    }
+
+    private @Nullable Failure checkAppend(Session session, long fileId, long offset, int length) {
+        Failure failure = checkRange(offset, length);
+        if (failure != null || session.files.containsKey(fileId)) {
+            return failure;
+        }
+        if (offset != 0) {
+            return createUnknownFileFailure(fileId);
+        }
+        if (session.files.size() >= MAX_FILES_PER_SESSION) {
+            return new Failure(
+                    Failure.Kind.NO_SPACE, "The session has reached its limit of " + MAX_FILES_PER_SESSION + " files");
+        }
+        return context.environment.metadataLog().canGrow() ? null : SessionTable.LOG_FULL;
+    }
+
+    private @Nullable Failure checkRange(long offset, int length) {
+        int maxLength = context.settings.getMaxRequestBytes();
+        if (offset >= 0 && length >= 0 && length <= maxLength && offset <= Long.MAX_VALUE - length) {
+            return null;
+        }
+        return new Failure(
+                Failure.Kind.INVALID_REQUEST,
+                "Offset " + offset + " or length " + length + " is out of range; the length limit is " + maxLength);
+    }
+
+    private @Nullable Session findSession(SessionId id, Callback<?> callback) {
+        Session session = sessions.find(id);
+        if (session == null) {
+            callback.onFailure(createUnknownSessionFailure(id));
+        }
+        return session;
+    }
+
+    private static Failure createUnknownSessionFailure(SessionId id) {
+        return new Failure(
+                Failure.Kind.UNKNOWN_SESSION,
+                "Session " + id + " has ended, or the node has lost its memory directory");
+    }
+
+    private static Failure createUnknownFileFailure(long fileId) {
+        return new Failure(Failure.Kind.UNKNOWN_FILE, "File " + fileId + " does not exist in this session");
+    }
+}

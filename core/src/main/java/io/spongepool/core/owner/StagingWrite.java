@@ -1,0 +1,166 @@
+package io.spongepool.core.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.port.ChunkStore;
+import io.spongepool.core.port.MemoryStore;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Copies one append into the file's tail slot and new staging slots, and logs it. It applies fully or not at all. */
+final class StagingWrite {
+    /** Smaller slots would let more files share staging, but each chunk costs a message and metadata. */
+    private static final int MIN_SHARED_SLOT_BYTES = 64 << 10;
+
+    private static final int SLOT_GROWTH_FACTOR = 64;
+    private static final long UNALLOCATED = -1;
+
+    private static final class Piece {
+        final int length;
+        final int capacity;
+        long address = UNALLOCATED;
+
+        Piece(int length, int capacity) {
+            this.length = length;
+            this.capacity = capacity;
+        }
+    }
+
+    private final NodeContext context;
+    private final CopyLedger ledger;
+    private final Append append;
+    private final OwnedFile file;
+    private final int tailBytes;
+    private final List<Piece> pieces = new ArrayList<>(2);
+    private long requiredBytes;
+    private int pendingCount;
+
+    /** Plans the part of {@code append} that lies beyond the file's length. */
+    StagingWrite(NodeContext context, CopyLedger ledger, Append append) {
+        this.context = context;
+        this.ledger = ledger;
+        this.append = append;
+        this.file = append.file();
+        int remaining = (int) (append.getEndOffset() - file.length);
+        Chunk tail = file.tail;
+        this.tailBytes =
+                tail == null ? 0 : Math.min(remaining, tail.getStagingSlot().capacity() - tail.length);
+        remaining -= tailBytes;
+        int slotBytes = chooseSlotBytes();
+        while (remaining > 0) {
+            int length = Math.min(remaining, slotBytes);
+            Piece piece = new Piece(length, append.seal() ? ChunkStore.getSlotBytes(length) : slotBytes);
+            pieces.add(piece);
+            requiredBytes += piece.capacity;
+            remaining -= length;
+        }
+    }
+
+    long getRequiredBytes() {
+        return requiredBytes;
+    }
+
+    /** Starts the copies. {@code onComplete} receives false if tmpfs had no room or the file was deleted. */
+    void start(Consumer<Boolean> onComplete) {
+        MemoryStore memory = context.environment.localMemory();
+        file.state = OwnedFile.State.APPENDING;
+        ledger.chargeStaging(file.session, requiredBytes);
+        pendingCount = pieces.size() + 1;
+        Runnable onCopied = () -> {
+            if (--pendingCount == 0) {
+                onComplete.accept(finish());
+            }
+        };
+        int start = (int) (file.length - append.offset());
+        int position = start + tailBytes;
+        for (Piece piece : pieces) {
+            memory.write(
+                    append.data().slice(position, piece.length),
+                    piece.capacity,
+                    Callback.of(
+                            address -> {
+                                piece.address = address;
+                                onCopied.run();
+                            },
+                            failure -> onCopied.run()));
+            position += piece.length;
+        }
+        if (tailBytes > 0) {
+            Chunk tail = requireNonNull(file.tail);
+            memory.append(
+                    tail.getStagingSlot().address(), tail.length, append.data().slice(start, tailBytes), onCopied);
+        } else {
+            onCopied.run();
+        }
+    }
+
+    /** Short files get small slots, and so do many open files, which then still fill stripes of several chunks. */
+    private int chooseSlotBytes() {
+        CoreSettings settings = context.settings;
+        long shareBytes =
+                ledger.getStagingShareBytes() / ((file.session.bufferingFiles.size() + 1L) * settings.getStripeWidth());
+        long bytes = Math.min(Math.max(MIN_SHARED_SLOT_BYTES, shareBytes), SLOT_GROWTH_FACTOR * append.getEndOffset());
+        // Bounds the chunk count of one log record.
+        bytes = Math.max(bytes, append.data().length() / 256);
+        return ChunkStore.getSlotBytes((int) Math.min(settings.getChunkBytes(), bytes));
+    }
+
+    private boolean finish() {
+        boolean complete = !file.isDeleted();
+        for (Piece piece : pieces) {
+            complete &= piece.address != UNALLOCATED;
+        }
+        if (complete) {
+            commit();
+        } else {
+            rollBack();
+        }
+        return complete;
+    }
+
+    private void commit() {
+        List<Chunk> changedChunks = new ArrayList<>(pieces.size() + 1);
+        context.metrics.add(Metric.APPENDED_BYTES_TOTAL, append.getEndOffset() - file.length);
+        if (tailBytes > 0) {
+            Chunk tail = requireNonNull(file.tail);
+            tail.update(tail.length + tailBytes, tail.location);
+            file.length += tailBytes;
+            changedChunks.add(tail);
+        }
+        for (Piece piece : pieces) {
+            file.closeTail();
+            Chunk chunk = new Chunk(file, file.chunks.size());
+            chunk.offset = file.length;
+            chunk.update(piece.length, new Location.Staged(piece.address, piece.capacity));
+            file.chunks.add(chunk);
+            file.tail = chunk;
+            file.length += piece.length;
+            changedChunks.add(chunk);
+        }
+        if (append.seal()
+                || (file.tail != null
+                        && file.tail.length == file.tail.getStagingSlot().capacity())) {
+            file.closeTail();
+        }
+        file.state = append.seal() ? OwnedFile.State.SEALED : OwnedFile.State.OPEN;
+        context.appendRecord(file.toRecord(changedChunks));
+    }
+
+    private void rollBack() {
+        for (Piece piece : pieces) {
+            if (piece.address != UNALLOCATED) {
+                context.environment.localMemory().free(piece.address, piece.capacity);
+            }
+        }
+        ledger.chargeStaging(file.session, -requiredBytes);
+        if (!file.isDeleted()) {
+            file.state = OwnedFile.State.OPEN;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.spongepool.core.owner;
+
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.port.DiskStore;
+
+/** Decides which tier takes the next staged chunks of a file, and when the excess overflows to the next tier. */
+final class TierPolicy {
+    /** A disk is left alone while remote memory is at least this many times faster. */
+    private static final int OVERFLOW_RATE_RATIO = 4;
+
+    private static final long MAX_SMALL_FILE_RESERVE_BYTES = 64 << 20;
+    private static final long ABORT_BACKOFF_NANOS = 50 * Durations.MILLISECOND;
+
+    enum Action {
+        LOCAL_MEMORY,
+        LOCAL_DISK,
+        STRIPE,
+        WAIT,
+        NO_SPACE
+    }
+
+    /** An action; {@code width} is the most data chunks of a stripe. */
+    record Decision(Action action, int width) {
+        Decision(Action action) {
+            this(action, 0);
+        }
+    }
+
+    final StripeWindow window;
+
+    /** Chunks that are assigned to the local disks, including those not yet in their queue. */
+    final ByteCounter localPlacementBytes = new ByteCounter("local disk placements");
+
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final CopyLedger ledger;
+    private final DestinationSelector selector;
+    private final Mover mover;
+    private long lastAbortNanos = Durations.NEVER;
+
+    TierPolicy(NodeContext context, Capacity capacity, CopyLedger ledger, DestinationSelector selector, Mover mover) {
+        this.context = context;
+        this.capacity = capacity;
+        this.ledger = ledger;
+        this.selector = selector;
+        this.mover = mover;
+        this.window = new StripeWindow(context);
+    }
+
+    /** Returns whether {@code chunk} belongs in local memory. Large files leave a reserve there to small ones. */
+    boolean fitsLocalMemory(Chunk chunk) {
+        boolean small = chunk.file.isSealed() && chunk.file.length <= 2L * context.settings.getChunkBytes();
+        long reserveBytes = small ? 0 : Math.min(MAX_SMALL_FILE_RESERVE_BYTES, capacity.getPoolLimitBytes() / 32);
+        return capacity.getPoolFreeBytes() - reserveBytes >= chunk.getSlotBytes()
+                && chunk.file.session.isWithinQuota(context.settings, chunk.getSlotBytes());
+    }
+
+    /** Suspends stripes briefly, so that a nearly full cluster uses local space and does not retry the same stripe. */
+    void recordStripeAbort() {
+        lastAbortNanos = context.getNanos();
+    }
+
+    /** Decides for the ready chunks of a file, which start with {@code chunk} and need up to {@code slotBytes} each. */
+    Decision decide(Chunk chunk, int slotBytes) {
+        if (fitsLocalMemory(chunk)) {
+            return new Decision(Action.LOCAL_MEMORY);
+        }
+        Session session = chunk.file.session;
+        Decision decision = decideBeyondLocalMemory(
+                session,
+                slotBytes,
+                session.isWithinQuota(context.settings, 2L * slotBytes + session.flushingBytes.get()));
+        if (decision.action() != Action.NO_SPACE) {
+            return decision;
+        }
+        // Neither the reserve for small files nor a quota may cause a refusal.
+        return capacity.getPoolFreeBytes() >= chunk.getSlotBytes()
+                ? new Decision(Action.LOCAL_MEMORY)
+                : decideBeyondLocalMemory(session, slotBytes, true);
+    }
+
+    private Decision decideBeyondLocalMemory(Session session, int slotBytes, boolean memoryAllowed) {
+        DestinationSelector.Room room = selector.countRoom(slotBytes, memoryAllowed);
+        // The last free slots of mostly full lenders go to wide stripes that mix tiers, not to mirrors.
+        boolean remoteMemory = room.memoryCount() >= 2 && 2 * room.memoryCount() >= room.lenderCount();
+        int width = (remoteMemory ? room.memoryCount() : room.usableCount()) - 1;
+        boolean stripePossible = width > 0 && context.getNanos() - lastAbortNanos >= ABORT_BACKOFF_NANOS;
+        Decision stripe = stripePossible && window.isOpen() && mover.countWaitingPlacements() <= width
+                ? new Decision(Action.STRIPE, width)
+                : new Decision(Action.WAIT);
+        if (!selector.hasLocalDiskSpace(slotBytes)) {
+            return width > 0 ? stripe : new Decision(Action.NO_SPACE);
+        }
+        if (!stripePossible) {
+            return decideLocalDisk();
+        }
+        if (context.settings.isTierOrderStrict()) {
+            return remoteMemory ? stripe : decideLocalDisk();
+        }
+
+        DiskStore disk = context.environment.disk();
+        boolean backlog = session.stagedBytes.get() > ledger.getStagingShareBytes() / 2;
+        boolean diskFarFaster =
+                disk.getWriteBytesPerSecond() / OVERFLOW_RATE_RATIO > context.settings.getLinkBytesPerSecond();
+        if (disk.isContended() || (remoteMemory && !diskFarFaster)) {
+            boolean diskCompetitive = disk.getWriteBytesPerSecond()
+                    > window.getBytesPerSecond() / (disk.isContended() ? 1 : OVERFLOW_RATE_RATIO);
+            return stripe.action() == Action.WAIT && backlog && diskCompetitive ? decideLocalDisk() : stripe;
+        }
+        Decision local = decideLocalDisk();
+        return local.action() == Action.WAIT && backlog ? stripe : local;
+    }
+
+    private Decision decideLocalDisk() {
+        long unqueuedBytes = Math.max(0, localPlacementBytes.get() - selector.diskQueueBytes.get());
+        return new Decision(selector.checkLocalDiskQueue(unqueuedBytes) ? Action.LOCAL_DISK : Action.WAIT);
+    }
+}

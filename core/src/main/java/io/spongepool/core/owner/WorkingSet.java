@@ -1,0 +1,193 @@
+package io.spongepool.core.owner;
+
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.membership.Membership;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.Member;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The bounded, slowly rotating set of holders that receive an owner's new chunks. */
+final class WorkingSet {
+    /** Samples add no holder once this multiple of the set's size has chunks, which bounds leases and connections. */
+    private static final int MAX_HOLDER_FACTOR = 4;
+
+    private static final long ACTIVE_NANOS = Durations.SECOND;
+    private static final long ROTATION_INTERVAL_NANOS = 10 * Durations.SECOND;
+    private static final long FULL_PROBE_INTERVAL_NANOS = 300 * Durations.MILLISECOND;
+    private static final long IDLE_PROBE_INTERVAL_NANOS = 5 * Durations.SECOND;
+
+    /** What a holder offers, worst first. */
+    private enum Offer {
+        NOTHING,
+        BUSY_DISK,
+        DISK,
+        MEMORY
+    }
+
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final HolderTable holders;
+    private final Membership membership;
+    private final List<RemoteHolder> members = new ArrayList<>();
+    private long lastUseNanos = Durations.NEVER;
+    private long lastRotationNanos;
+
+    WorkingSet(NodeContext context, Capacity capacity, HolderTable holders, Membership membership) {
+        this.context = context;
+        this.capacity = capacity;
+        this.holders = holders;
+        this.membership = membership;
+    }
+
+    List<RemoteHolder> getMembers() {
+        return members;
+    }
+
+    /** Notes that chunks are about to be placed. After an idle period, this opens connections and refreshes loads. */
+    void markActive() {
+        boolean wasActive = isActive();
+        lastUseNanos = context.getRunningNanos();
+        if (!wasActive) {
+            onTick();
+        }
+    }
+
+    void onTick() {
+        if (!isActive()) {
+            return;
+        }
+        membership.refreshSample();
+        for (RemoteHolder holder : members) {
+            long intervalNanos = getOffer(holder) == Offer.MEMORY
+                            && holder.load.lenderBackedFreeBytes() >= context.settings.getChunkBytes()
+                    ? IDLE_PROBE_INTERVAL_NANOS
+                    : FULL_PROBE_INTERVAL_NANOS;
+            if (context.getRunningNanos() - holder.lastReplyRunningNanos >= intervalNanos) {
+                holders.probe(holder, intervalNanos);
+            }
+        }
+    }
+
+    void onSample(List<Member> sample) {
+        int maxHolderCount = MAX_HOLDER_FACTOR * context.settings.getWorkingSetSize();
+        long maxHintAgeNanos = 2 * context.settings.getReportInterval().toNanos();
+        int holderCount = holders.getHolders().size();
+        for (Member member : sample) {
+            boolean known = holders.contains(member.node());
+            if (!known && holderCount >= maxHolderCount) {
+                continue;
+            }
+            RemoteHolder holder = holders.getOrCreate(member.node());
+            if (context.getRunningNanos() - holder.lastReplyRunningNanos > maxHintAgeNanos) {
+                holder.load = withoutWindow(member.load());
+            }
+            if (!holder.inWorkingSet && (offer(holder) || rotateIn(holder)) && !known) {
+                holderCount++;
+            }
+        }
+    }
+
+    /** Adds a holder that a sweep found, if necessary in place of a member that {@code isUseless}. */
+    void adopt(RemoteHolder candidate, Predicate<RemoteHolder> isUseless) {
+        if (offer(candidate)) {
+            return;
+        }
+        for (int index = 0; index < members.size(); index++) {
+            if (isUseless.test(members.get(index))) {
+                replaceMember(index, candidate);
+                return;
+            }
+        }
+    }
+
+    /** Adds {@code candidate} if the set has a vacancy or a worse member, and returns whether it is now a member. */
+    private boolean offer(RemoteHolder candidate) {
+        if (candidate.inWorkingSet) {
+            return true;
+        }
+        if (members.size() < context.settings.getWorkingSetSize()) {
+            members.add(candidate);
+            candidate.inWorkingSet = true;
+            return true;
+        }
+        // A stripe takes one node of each machine, so a machine's further nodes must not crowd out other machines.
+        Set<String> machines = new HashSet<>();
+        int worstIndex = 0;
+        int duplicateIndex = -1;
+        for (int index = 0; index < members.size(); index++) {
+            RemoteHolder member = members.get(index);
+            Offer offer = getOffer(member);
+            if (offer.compareTo(getOffer(members.get(worstIndex))) < 0) {
+                worstIndex = index;
+            }
+            if (offer != Offer.NOTHING && !machines.add(member.node.machineId())) {
+                duplicateIndex = index;
+            }
+        }
+        if (getOffer(candidate).compareTo(getOffer(members.get(worstIndex))) > 0) {
+            replaceMember(worstIndex, candidate);
+        } else if (duplicateIndex >= 0
+                && machines.size() <= context.settings.getStripeWidth() + 1
+                && getOffer(candidate) != Offer.NOTHING
+                && !machines.contains(candidate.node.machineId())) {
+            replaceMember(duplicateIndex, candidate);
+        }
+        return candidate.inWorkingSet;
+    }
+
+    private boolean rotateIn(RemoteHolder candidate) {
+        if (context.getRunningNanos() - lastRotationNanos < ROTATION_INTERVAL_NANOS && isActive()) {
+            return false;
+        }
+        // An idle owner follows every sample, or all nodes that start together would keep the earliest members.
+        int index = context.environment.random().nextInt(members.size());
+        RemoteHolder member = members.get(index);
+        if (getOffer(candidate).compareTo(getOffer(member)) < 0 || (!isActive() && !member.copies.isEmpty())) {
+            return false;
+        }
+        lastRotationNanos = context.getRunningNanos();
+        replaceMember(index, candidate);
+        return true;
+    }
+
+    private void replaceMember(int index, RemoteHolder candidate) {
+        members.set(index, candidate).inWorkingSet = false;
+        candidate.inWorkingSet = true;
+    }
+
+    private boolean isActive() {
+        return context.getRunningNanos() - lastUseNanos < ACTIVE_NANOS;
+    }
+
+    private Offer getOffer(RemoteHolder holder) {
+        int chunkBytes = context.settings.getChunkBytes();
+        if (holder.isUnreachable() || holder.silent) {
+            return Offer.NOTHING;
+        }
+        if (holder.getFreeMemoryBytes(capacity.getBackingFreeBytes() >= chunkBytes) >= chunkBytes) {
+            return Offer.MEMORY;
+        }
+        if (holder.getFreeDiskBytes() < chunkBytes) {
+            return Offer.NOTHING;
+        }
+        return holder.isDiskBusy() ? Offer.BUSY_DISK : Offer.DISK;
+    }
+
+    /** Only a holder's own reply opens the window beyond one chunk. */
+    private static Load withoutWindow(Load load) {
+        return new Load(
+                load.incarnation(),
+                load.lendLimitBytes(),
+                load.lenderBackedFreeBytes(),
+                load.ownerBackedFreeBytes(),
+                load.diskFreeBytes(),
+                load.diskQueueMillis(),
+                0);
+    }
+}
