@@ -1,0 +1,69 @@
+package io.spongepool.node.config;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Finds the values that differ between machines, so that one configuration file serves a fleet. */
+final class HostProbe {
+    private static final int SCRIPT_TIMEOUT_SECONDS = 10;
+    private static final long BYTES_PER_MEGABIT = 125_000;
+
+    private HostProbe() {}
+
+    static String readHostName() throws IOException {
+        return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).get(0);
+    }
+
+    /** Returns the speed of the interface that has {@code address}, in bytes per second. */
+    static Optional<Long> readLinkRate(InetAddress address) {
+        try {
+            NetworkInterface device = NetworkInterface.getByInetAddress(address);
+            if (device == null) {
+                return Optional.empty();
+            }
+            long megabits = Long.parseLong(Files.readAllLines(Path.of("/sys/class/net", device.getName(), "speed"))
+                    .get(0));
+            return megabits > 0 ? Optional.of(megabits * BYTES_PER_MEGABIT) : Optional.empty();
+        } catch (IOException e) {
+            // Loopback and many virtual devices answer EINVAL.
+            return Optional.empty();
+        }
+    }
+
+    /** Calls {@code script} as Hadoop's ScriptBasedMapping does: an IP address in, a rack path out. */
+    static String runTopologyScript(Path script, InetAddress address) throws ConfigException {
+        String command = Settings.RACK_SCRIPT + ": '" + script + " " + address.getHostAddress() + "' ";
+        try {
+            Process process = new ProcessBuilder(script.toString(), address.getHostAddress())
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            try (InputStream output = process.getInputStream()) {
+                process.getOutputStream().close();
+                if (!process.waitFor(SCRIPT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                    throw new IOException("no result within " + SCRIPT_TIMEOUT_SECONDS + " s");
+                }
+                if (process.exitValue() != 0) {
+                    throw new IOException("exit code " + process.exitValue());
+                }
+                return Parsers.parseName(
+                        new String(output.readNBytes(output.available()), StandardCharsets.UTF_8).strip());
+            } finally {
+                process.destroyForcibly();
+            }
+        } catch (IOException e) {
+            throw new ConfigException(command + "failed: " + e.getMessage(), e);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException(command + "did not print one rack: " + e.getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ConfigException(command + "was interrupted", e);
+        }
+    }
+}

@@ -1,0 +1,260 @@
+package io.spongepool.node.config;
+
+import static io.spongepool.node.config.Settings.CORE_DEFAULTS;
+
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.message.NodeInfo;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A node's validated configuration, with the automatic values resolved. Immutable. */
+public final class NodeConfig implements CoreSettings {
+    public static final String DEFAULT_FILE = "/etc/spongepool/node.properties";
+
+    /** Below this pool size, the automatic staging and buffer sizes shrink in proportion. */
+    static final long SMALL_POOL_BYTES = 256L << 20;
+
+    /** The JDK's limit for a Unix socket address. */
+    private static final int MAX_SOCKET_PATH_BYTES = 106;
+
+    private final Path file;
+    private final Map<String, String> values;
+    private final NodeInfo nodeInfo;
+
+    // Parsed once, because the state machines read them for every chunk.
+    private final int chunkBytes;
+    private final int stripeWidth;
+    private final int workingSetSize;
+    private final long stagingBytes;
+    private final long readBufferBytes;
+    private final long inboundBufferBytes;
+    private final long linkBytesPerSecond;
+    private final long sessionMemoryQuotaBytes;
+    private final long userMemoryQuotaBytes;
+    private final boolean tierOrderStrict;
+    private final Duration backingTime;
+    private final Duration leaseDuration;
+    private final Duration repairDelay;
+    private final Duration reportInterval;
+    private final Duration detachedSessionTimeout;
+
+    private NodeConfig(Path file) throws IOException {
+        this.file = file.toAbsolutePath();
+        values = ConfigFile.readValues(file);
+        chunkBytes = get(Settings.CHUNK_SIZE).intValue();
+        stripeWidth = get(Settings.STRIPE_WIDTH);
+        workingSetSize = get(Settings.PLACEMENT_WORKING_SET);
+        long minBufferBytes = 2L * (chunkBytes + getMaxRequestBytes());
+        stagingBytes = resolveBufferSize(Settings.STAGING_SIZE, CORE_DEFAULTS.getStagingBytes(), minBufferBytes);
+        readBufferBytes =
+                resolveBufferSize(Settings.READ_BUFFER_SIZE, CORE_DEFAULTS.getReadBufferBytes(), minBufferBytes);
+        inboundBufferBytes =
+                resolveBufferSize(Settings.INBOUND_BUFFER_SIZE, CORE_DEFAULTS.getInboundBufferBytes(), 2L * chunkBytes);
+        sessionMemoryQuotaBytes = getLimit(Settings.QUOTA_SESSION_MEMORY);
+        userMemoryQuotaBytes = getLimit(Settings.QUOTA_USER_MEMORY);
+        tierOrderStrict = get(Settings.PLACEMENT_STRICT_TIER_ORDER);
+        backingTime = get(Settings.DISK_BACKING_TIME);
+        leaseDuration = get(Settings.LEASE_DURATION);
+        repairDelay = get(Settings.REPAIR_DELAY);
+        reportInterval = get(Settings.CLUSTER_REPORT_INTERVAL);
+        detachedSessionTimeout = get(Settings.SESSION_DETACHED_TIMEOUT);
+        checkConsistency();
+
+        String host = find(Settings.NODE_HOST).orElse(HostProbe.readHostName());
+        InetAddress address = resolveHost(Settings.NODE_HOST, host);
+        check(
+                !address.isAnyLocalAddress(),
+                Settings.NODE_HOST,
+                "other nodes cannot connect to " + host + "; set " + Settings.NETWORK_BIND
+                        + " to listen on all addresses");
+        nodeInfo = new NodeInfo(
+                host + ":" + get(Settings.NODE_PORT), find(Settings.MACHINE_ID).orElse(host), resolveRack(address));
+        long linkRate = find(Settings.NETWORK_LINK_RATE)
+                .or(() -> HostProbe.readLinkRate(address))
+                .orElse(CORE_DEFAULTS.getLinkBytesPerSecond());
+        linkBytesPerSecond = Math.min(
+                linkRate, Math.min(getLimit(Settings.NETWORK_SEND_RATE), getLimit(Settings.NETWORK_RECEIVE_RATE)));
+    }
+
+    /** Reads {@code file}, resolves the host name and runs the topology script. */
+    public static NodeConfig load(Path file) throws IOException {
+        return new NodeConfig(file);
+    }
+
+    /** Returns the value of a setting, or nothing if it is {@code auto} or {@code none}. */
+    public <T> Optional<T> find(Setting<T> setting) {
+        String text = values.getOrDefault(setting.key(), setting.defaultText());
+        return setting.isUnset(text)
+                ? Optional.empty()
+                : Optional.of(setting.parser().apply(text));
+    }
+
+    /** Returns the value of a setting that has a fixed default. */
+    public <T> T get(Setting<T> setting) {
+        return find(setting).orElseThrow();
+    }
+
+    /** Returns the value of an optional cap, or {@code Long.MAX_VALUE}. */
+    public long getLimit(Setting<Long> setting) {
+        return find(setting).orElse(Long.MAX_VALUE);
+    }
+
+    public NodeInfo getNodeInfo() {
+        return nodeInfo;
+    }
+
+    public Path getTlsDirectory() {
+        return find(Settings.TLS_DIRECTORY).orElse(file.resolveSibling("tls"));
+    }
+
+    public InetSocketAddress resolvePeerAddress() throws ConfigException {
+        String host =
+                find(Settings.NETWORK_BIND).or(() -> find(Settings.NODE_HOST)).orElse("0.0.0.0");
+        return new InetSocketAddress(resolveHost(Settings.NETWORK_BIND, host), get(Settings.NODE_PORT));
+    }
+
+    public InetSocketAddress resolveHttpAddress() throws ConfigException {
+        return new InetSocketAddress(resolveHost(Settings.HTTP_BIND, get(Settings.HTTP_BIND)), get(Settings.HTTP_PORT));
+    }
+
+    @Override
+    public List<String> getSeeds() {
+        return find(Settings.CLUSTER_SEEDS).orElse(List.of()).stream()
+                .map(seed -> seed.matches(".*:\\d+") ? seed : seed + ":" + get(Settings.NODE_PORT))
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public int getChunkBytes() {
+        return chunkBytes;
+    }
+
+    @Override
+    public int getStripeWidth() {
+        return stripeWidth;
+    }
+
+    @Override
+    public int getWorkingSetSize() {
+        return workingSetSize;
+    }
+
+    @Override
+    public long getStagingBytes() {
+        return stagingBytes;
+    }
+
+    @Override
+    public long getReadBufferBytes() {
+        return readBufferBytes;
+    }
+
+    @Override
+    public long getInboundBufferBytes() {
+        return inboundBufferBytes;
+    }
+
+    @Override
+    public long getLinkBytesPerSecond() {
+        return linkBytesPerSecond;
+    }
+
+    @Override
+    public long getSessionMemoryQuotaBytes() {
+        return sessionMemoryQuotaBytes;
+    }
+
+    @Override
+    public long getUserMemoryQuotaBytes() {
+        return userMemoryQuotaBytes;
+    }
+
+    @Override
+    public boolean isTierOrderStrict() {
+        return tierOrderStrict;
+    }
+
+    @Override
+    public Duration getBackingTime() {
+        return backingTime;
+    }
+
+    @Override
+    public Duration getLeaseDuration() {
+        return leaseDuration;
+    }
+
+    @Override
+    public Duration getRepairDelay() {
+        return repairDelay;
+    }
+
+    @Override
+    public Duration getReportInterval() {
+        return reportInterval;
+    }
+
+    @Override
+    public Duration getDetachedSessionTimeout() {
+        return detachedSessionTimeout;
+    }
+
+    private long resolveBufferSize(Setting<Long> setting, long defaultBytes, long minBytes) throws ConfigException {
+        double scale = Math.max(0.25, Math.min(1, (double) getLimit(Settings.MEMORY_SIZE) / SMALL_POOL_BYTES));
+        long bytes = find(setting).orElse(Math.max(minBytes, (long) (defaultBytes * scale)));
+        check(
+                bytes >= minBytes,
+                setting,
+                "must be at least " + Units.formatSize(minBytes) + " when " + Settings.CHUNK_SIZE + " is "
+                        + Units.formatSize(chunkBytes));
+        return bytes;
+    }
+
+    private String resolveRack(InetAddress address) throws ConfigException {
+        Optional<String> rack = find(Settings.RACK_ID);
+        Optional<Path> script = find(Settings.RACK_SCRIPT);
+        check(rack.isEmpty() || script.isEmpty(), Settings.RACK_ID, "cannot be combined with " + Settings.RACK_SCRIPT);
+        return script.isPresent() ? HostProbe.runTopologyScript(script.get(), address) : rack.orElse("/default-rack");
+    }
+
+    private InetAddress resolveHost(Setting<String> setting, String host) throws ConfigException {
+        try {
+            return InetAddress.getByName(host);
+        } catch (UnknownHostException e) {
+            throw new ConfigException(file + ": " + setting + ": cannot resolve '" + host + "'", e);
+        }
+    }
+
+    private void checkConsistency() throws ConfigException {
+        check(Integer.bitCount(chunkBytes) == 1, Settings.CHUNK_SIZE, chunkBytes + " is not a power of two");
+        check(
+                !get(Settings.HTTP_PORT).equals(get(Settings.NODE_PORT)),
+                Settings.HTTP_PORT,
+                "must differ from " + Settings.NODE_PORT);
+        Path socket = get(Settings.NODE_SOCKET);
+        check(
+                socket.toString().getBytes(StandardCharsets.UTF_8).length <= MAX_SOCKET_PATH_BYTES,
+                Settings.NODE_SOCKET,
+                socket + " is longer than the " + MAX_SOCKET_PATH_BYTES + " bytes that a Unix socket path may have");
+        Path memoryDirectory = get(Settings.MEMORY_DIRECTORY);
+        check(
+                !get(Settings.DISK_DIRECTORIES).contains(memoryDirectory),
+                Settings.DISK_DIRECTORIES,
+                memoryDirectory + " is also " + Settings.MEMORY_DIRECTORY);
+    }
+
+    private void check(boolean condition, Setting<?> setting, String message) throws ConfigException {
+        if (!condition) {
+            throw new ConfigException(file + ": " + setting + ": " + message);
+        }
+    }
+}
