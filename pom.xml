@@ -13,6 +13,7 @@
     <module>client</module>
     <module>core</module>
     <module>node</module>
+    <module>cluster</module>
     <module>hadoop</module>
     <module>spark</module>
     <module>pig</module>
@@ -53,6 +54,11 @@
       <dependency>
         <groupId>io.spongepool</groupId>
         <artifactId>spongepool-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spongepool</groupId>
+        <artifactId>spongepool-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -142,6 +148,28 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <!-- Writes the class path with which bin/spongepool runs a module. -->
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.8.1</version>
+          <executions>
+            <execution>
+              <id>launcher-class-path</id>
+              <phase>process-classes</phase>
+              <goals>
+                <goal>build-classpath</goal>
+              </goals>
+              <configuration>
+                <includeScope>runtime</includeScope>
+                <outputFile>${project.build.directory}/classpath</outputFile>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
@@ -162,6 +190,12 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <excludedGroups>${excluded.test.tags}</excludedGroups>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <systemPropertyVariables>
+            <spongepool.home>${project.basedir}/..</spongepool.home>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <SPONGEPOOL_BUILD>never</SPONGEPOOL_BUILD>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

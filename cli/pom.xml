@@ -12,6 +12,14 @@
 
   <dependencies>
     <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-cluster</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.spongepool</groupId>
       <artifactId>spongepool-client</artifactId>
     </dependency>
@@ -20,4 +28,12 @@
       <artifactId>spongepool-node</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.spongepool</groupId>
+    <artifactId>spongepool-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>spongepool-cluster</artifactId>
+  <description>Runs node processes on one machine, for the command line, the benchmark and tests</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-client</artifactId>
+    </dependency>
+    <!-- Orders the build without putting the node's Netty on the class path of an engine under test. -->
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-node</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
