@@ -1,0 +1,136 @@
+package io.spongepool.node.buffer;
+
+import io.netty.util.internal.CleanableDirectBuffer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Reuses anonymous mappings, in four size classes per doubling, and unmaps those that stay idle. Thread-safe. */
+final class RegionPool {
+    private static final Executor TRIM_TIMER = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
+    private static final long MAX_IDLE_BYTES = 256L << 20;
+    private static final int PAGE_BYTES = 4096;
+
+    private final Map<Integer, SizeClass> sizeClasses = new ConcurrentHashMap<>();
+    private final LongAdder usedBytes = new LongAdder();
+    private final LongAdder idleBytes = new LongAdder();
+    private volatile boolean closed;
+
+    RegionPool() {
+        TRIM_TIMER.execute(this::trimPeriodically);
+    }
+
+    /** Returns {@code capacity} bytes of undefined content; {@code clean()} returns them to the pool. */
+    CleanableDirectBuffer acquireRegion(int capacity) {
+        int stepBytes = Math.max(PAGE_BYTES, Integer.highestOneBit(capacity) / 4);
+        int regionBytes = Math.addExact(Math.max(1, capacity), stepBytes - 1) & -stepBytes;
+        SizeClass sizeClass = sizeClasses.computeIfAbsent(regionBytes, SizeClass::new);
+        Region region = sizeClass.pollNewest();
+        if (region == null) {
+            region = new Region(sizeClass);
+        }
+        usedBytes.add(regionBytes);
+        return new Allocation(region, region.buffer.slice(0, capacity));
+    }
+
+    long getUsedBytes() {
+        return usedBytes.sum();
+    }
+
+    long getIdleBytes() {
+        return idleBytes.sum();
+    }
+
+    void close() {
+        closed = true;
+        sizeClasses.values().forEach(SizeClass::trimIdleRegions);
+    }
+
+    private void trimPeriodically() {
+        sizeClasses.values().forEach(SizeClass::trimIdleRegions);
+        if (!closed) {
+            TRIM_TIMER.execute(this::trimPeriodically);
+        }
+    }
+
+    private record Allocation(Region region, ByteBuffer buffer) implements CleanableDirectBuffer {
+        @Override
+        public void clean() {
+            region.sizeClass.releaseRegion(region);
+        }
+    }
+
+    private static final class Region {
+        final SizeClass sizeClass;
+        final AnonymousMapping mapping;
+        final ByteBuffer buffer;
+
+        Region(SizeClass sizeClass) {
+            this.sizeClass = sizeClass;
+            try {
+                mapping = AnonymousMapping.mapAnonymous(sizeClass.regionBytes);
+            } catch (IOException e) {
+                throw new IllegalStateException("Cannot allocate a buffer of " + sizeClass.regionBytes + " bytes", e);
+            }
+            buffer = mapping.getBuffer();
+        }
+    }
+
+    private final class SizeClass {
+        final int regionBytes;
+
+        /** A stack, so that reuse hits the CPU cache and the surplus collects at the bottom. */
+        private final Deque<Region> idleRegions = new ArrayDeque<>();
+
+        /** The smallest size of the stack since the last trim. */
+        private int surplusCount;
+
+        SizeClass(int regionBytes) {
+            this.regionBytes = regionBytes;
+        }
+
+        synchronized @Nullable Region pollNewest() {
+            if (idleRegions.isEmpty()) {
+                return null;
+            }
+            surplusCount = Math.min(surplusCount, idleRegions.size() - 1);
+            idleBytes.add(-regionBytes);
+            return idleRegions.pop();
+        }
+
+        void releaseRegion(Region region) {
+            usedBytes.add(-regionBytes);
+            synchronized (this) {
+                if (!closed && idleBytes.sum() < MAX_IDLE_BYTES) {
+                    idleBytes.add(regionBytes);
+                    idleRegions.push(region);
+                    return;
+                }
+            }
+            region.mapping.close();
+        }
+
+        void trimIdleRegions() {
+            for (Region region = pollSurplus(); region != null; region = pollSurplus()) {
+                region.mapping.close();
+                idleBytes.add(-regionBytes);
+            }
+        }
+
+        private synchronized @Nullable Region pollSurplus() {
+            if (closed || surplusCount-- > 0) {
+                return idleRegions.pollLast();
+            }
+            surplusCount = idleRegions.size();
+            return null;
+        }
+    }
+}

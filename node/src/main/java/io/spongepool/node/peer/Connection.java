@@ -1,0 +1,167 @@
+package io.spongepool.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life cycle of one socket: handshake, messages, timeouts and orderly close. Confined to its event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports every outcome.
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements FrameDecoder.Listener {
+    static final int IDLE_TIMEOUT_SECONDS = 60;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int HANDSHAKE_TIMEOUT_SECONDS = 8;
+    private static final int STALL_TIMEOUT_SECONDS = 5;
+
+    private final PeerContext context;
+    private final Router router;
+    private final Route route;
+    private final Channel channel;
+    private final FrameDecoder decoder;
+    private final FrameWriter writer;
+    private final ReadThrottle throttle;
+    private List<PeerMessage> receivedMessages = new ArrayList<>();
+    private @Nullable NodeInfo peer;
+    private @Nullable ChannelFuture goodbyeWrite;
+    private boolean goodbyeReceived;
+    private @Nullable Throwable failure;
+    private int secondsSinceRead;
+
+    Connection(PeerContext context, Router router, Route route, Channel channel) {
+        super(ByteBuf.class);
+        this.context = context;
+        this.router = router;
+        this.route = route;
+        this.channel = channel;
+        decoder = new FrameDecoder(context.allocator, this);
+        writer = new FrameWriter(context, channel, route.queue);
+        throttle = new ReadThrottle(context, channel);
+        // A separate task, because a channel can close in the middle of a read or a write.
+        channel.closeFuture().addListener(future -> channel.eventLoop().execute(this::onClosed));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext handlerContext) {
+        writer.writeHello();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf input) {
+        if (failure != null || !channel.isOpen()) {
+            return;
+        }
+        int byteCount = input.readableBytes();
+        secondsSinceRead = 0;
+        context.getCounter(PeerMetric.PEER_RECEIVED_BYTES_TOTAL).add(byteCount);
+        decoder.decodeBytes(input);
+        throttle.recordRead(byteCount, decoder.getPartialFrameBytes());
+        if (peer != null && !receivedMessages.isEmpty()) {
+            List<PeerMessage> batch = receivedMessages;
+            receivedMessages = new ArrayList<>();
+            context.getCounter(PeerMetric.PEER_RECEIVED_MESSAGES_TOTAL).add(batch.size());
+            router.deliverMessages(peer, batch);
+        }
+    }
+
+    @Override
+    public void onHello(NodeInfo node, int version) {
+        LOG.debug("Connected to {} with protocol version {}", node.address(), version);
+        peer = node;
+        throttle.releaseReservation();
+        context.getCounter(PeerMetric.PEER_CONNECTIONS_TOTAL).increment();
+        router.publishRoute(route, node.address());
+        route.scheduleWrite();
+    }
+
+    @Override
+    public void onMessage(PeerMessage message) {
+        receivedMessages.add(message);
+        throttle.releaseReservation();
+    }
+
+    @Override
+    public void onGoodbye() {
+        goodbyeReceived = true;
+        sendGoodbye().addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private ChannelFuture sendGoodbye() {
+        if (goodbyeWrite == null) {
+            router.withdrawRoute(route);
+            secondsSinceRead = 0;
+            goodbyeWrite = writer.writeGoodbye();
+        }
+        return goodbyeWrite;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
+        if (channel.isWritable()) {
+            route.scheduleWrite();
+        }
+    }
+
+    void writeFrames() {
+        if (peer != null) {
+            writer.writeFrames();
+        }
+    }
+
+    /** Called once a second. Counting calls, not time, keeps a pause of this process from expiring its connections. */
+    void checkTimeouts() {
+        secondsSinceRead = throttle.isSuspended() ? 0 : secondsSinceRead + 1;
+        if (peer == null) {
+            checkTimeout("The handshake", secondsSinceRead, HANDSHAKE_TIMEOUT_SECONDS);
+        } else if (decoder.getPartialFrameBytes() > 0 || goodbyeWrite != null) {
+            checkTimeout("Receiving", secondsSinceRead, STALL_TIMEOUT_SECONDS);
+        } else if (secondsSinceRead >= IDLE_TIMEOUT_SECONDS) {
+            sendGoodbye();
+        }
+        checkTimeout("Sending", writer.updateStalledSeconds(), STALL_TIMEOUT_SECONDS);
+    }
+
+    private void checkTimeout(String operation, int elapsedSeconds, int timeoutSeconds) {
+        if (elapsedSeconds > timeoutSeconds) {
+            abortConnection(new IOException(operation + " made no progress for " + timeoutSeconds + " s"));
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+        abortConnection(cause);
+    }
+
+    void abortConnection(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+        // Closing from the first handler skips the TLS handler, which would wait to flush close_notify.
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            first.close();
+        }
+    }
+
+    private void onClosed() {
+        decoder.release();
+        writer.release();
+        receivedMessages.forEach(PeerMessage::release);
+        if (goodbyeReceived && goodbyeWrite != null && goodbyeWrite.isSuccess()) {
+            router.removeRoute(route);
+        } else {
+            router.failRoute(route, failure == null ? new IOException("The connection was closed") : failure);
+        }
+        throttle.releaseReservation();
+    }
+}

@@ -1,0 +1,74 @@
+package io.spongepool.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.node.buffer.BufferPayload;
+
+/**
+ * The unit of transfer. It owns one reference to each buffer.
+ *
+ * @param uncompressedBytes the original length of an LZ4 payload, or 0 if the payload is not compressed
+ */
+record Frame(FrameType type, ByteBuf body, ByteBuf payload, int uncompressedBytes) {
+    static final int HEADER_BYTES = 10;
+    static final int MAX_BODY_BYTES = 12 << 20;
+
+    /** The validated fixed-length prefix of a frame. */
+    record Header(FrameType type, int bodyBytes, int payloadBytes, int uncompressedBytes) {
+        private static final FrameType[] TYPES = FrameType.values();
+
+        static Header readFrom(ByteBuf input) {
+            FrameType type = TYPES[MessageDecoder.checkRange("Frame type", input.readUnsignedByte(), TYPES.length - 1)];
+            int maxPayloadBytes = type.hasPayload() ? CoreSettings.MAX_CHUNK_BYTES : 0;
+            return new Header(
+                    type,
+                    MessageDecoder.checkRange("Body length", input.readUnsignedMedium(), MAX_BODY_BYTES),
+                    MessageDecoder.checkRange("Payload length", input.readUnsignedMedium(), maxPayloadBytes),
+                    MessageDecoder.checkRange("Uncompressed length", input.readUnsignedMedium(), maxPayloadBytes));
+        }
+    }
+
+    /** Takes ownership of the payload of {@code message}. */
+    static Frame encodeMessage(PeerMessage message) {
+        ByteBuf body = Unpooled.buffer(64);
+        FrameType type = new MessageEncoder(body).writeMessage(message);
+        ByteBuf payload = Unpooled.EMPTY_BUFFER;
+        if (message instanceof PeerMessage.Put put) {
+            payload = BufferPayload.unwrap(put.data()).slice();
+        } else if (message instanceof PeerMessage.GetReply reply) {
+            payload = BufferPayload.unwrap(reply.data()).slice();
+        }
+        return new Frame(type, body, payload, 0);
+    }
+
+    static Frame encodeHello(NodeInfo node) {
+        ByteBuf body = Unpooled.buffer();
+        new MessageEncoder(body).writeNode(node);
+        return new Frame(FrameType.HELLO, body, Unpooled.EMPTY_BUFFER, 0);
+    }
+
+    static Frame encodeGoodbye() {
+        return new Frame(FrameType.GOODBYE, Unpooled.EMPTY_BUFFER, Unpooled.EMPTY_BUFFER, 0);
+    }
+
+    int getLength() {
+        return HEADER_BYTES + body.readableBytes() + payload.readableBytes();
+    }
+
+    /** Appends all that precedes the payload to {@code output}. */
+    void writeHeaderAndBody(ByteBuf output) {
+        new MessageEncoder(output).writeEnum(type);
+        output.writeMedium(body.readableBytes())
+                .writeMedium(payload.readableBytes())
+                .writeMedium(uncompressedBytes);
+        output.writeBytes(body, body.readerIndex(), body.readableBytes());
+    }
+
+    void release() {
+        body.release();
+        payload.release();
+    }
+}

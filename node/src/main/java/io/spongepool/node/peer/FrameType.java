@@ -1,0 +1,28 @@
+package io.spongepool.node.peer;
+
+/** The first byte of a frame is the ordinal of its type, so new types go at the end. */
+enum FrameType {
+    HELLO,
+    /** The sender's last frame on a connection that it closes in order. */
+    GOODBYE,
+    PUT,
+    PUT_REPLY,
+    GET,
+    GET_REPLY,
+    GET_FAILURE,
+    DELETE,
+    PROBE,
+    LOAD_REPLY,
+    RENEW,
+    INVENTORY,
+    EVICT,
+    REPORT,
+    SAMPLE_REQUEST,
+    SAMPLE_REPLY,
+    SUMMARY_REQUEST,
+    SUMMARY_REPLY;
+
+    boolean hasPayload() {
+        return this == PUT || this == GET_REPLY;
+    }
+}

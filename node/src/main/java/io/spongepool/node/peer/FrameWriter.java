@@ -1,0 +1,174 @@
+package io.spongepool.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves frames from a send queue to a channel, on its event loop. Payloads are written in slices and only while the
+ * socket accepts them, so a connection buffers at most about two slices of ciphertext.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class FrameWriter {
+    /** Up to this length a copy is cheaper than a separate TLS record. */
+    private static final int MAX_COPIED_PAYLOAD_BYTES = 2048;
+
+    private static final int MAX_BATCH_BYTES = 8192;
+
+    /** Bounds one turn, so that the other connections of the event loop get theirs. */
+    private static final int MAX_TURN_BYTES = 2 << 20;
+
+    private final PeerContext context;
+    private final Channel channel;
+    private final SendQueue queue;
+    private final AdaptiveCompressor compressor;
+    private @Nullable ByteBuf unsentPayload;
+    private @Nullable ChannelPromise pendingGoodbye;
+    private boolean suspended;
+    private boolean waitingForLink;
+    private long waitStartNanos;
+    private int stalledSeconds;
+
+    FrameWriter(PeerContext context, Channel channel, SendQueue queue) {
+        this.context = context;
+        this.channel = channel;
+        this.queue = queue;
+        this.compressor = new AdaptiveCompressor(context.allocator);
+    }
+
+    void writeHello() {
+        ByteBuf output = context.allocator.directBuffer();
+        Preamble.writeTo(output);
+        appendFrame(Frame.encodeHello(context.self), output);
+        channel.writeAndFlush(countBytes(output));
+    }
+
+    /** Writes a goodbye after the queued frames. No frame may be queued after this call. */
+    ChannelFuture writeGoodbye() {
+        ChannelPromise promise = channel.newPromise();
+        pendingGoodbye = promise;
+        channel.eventLoop().execute(this::writeFrames);
+        return promise;
+    }
+
+    /** Not reentrant: call it from a task of the event loop, never from a channel callback. */
+    void writeFrames() {
+        if (suspended || !channel.isWritable()) {
+            return;
+        }
+        stalledSeconds = 0;
+        if (waitingForLink && context.settings.compression()) {
+            compressor.recordLinkWait(System.nanoTime() - waitStartNanos);
+        }
+        try {
+            long delayNanos = writeTurn();
+            waitingForLink = delayNanos > 0 || !channel.isWritable();
+            waitStartNanos = System.nanoTime();
+        } catch (RuntimeException | Error e) {
+            // A partially written frame would corrupt the stream.
+            channel.pipeline().fireExceptionCaught(e);
+        }
+    }
+
+    /** Returns the delay that the rate cap imposed, in nanoseconds. */
+    private long writeTurn() {
+        int sliceBytes = context.sendLimiter.getTransferBytes();
+        int turnBytes = 0;
+        int flushedBytes = 0;
+        long delayNanos = 0;
+        while (true) {
+            ByteBuf output = unsentPayload == null ? takeBatch() : takeSlice(unsentPayload, sliceBytes);
+            if (output == null) {
+                writePendingGoodbye();
+                break;
+            }
+            turnBytes += output.readableBytes();
+            delayNanos = context.sendLimiter.consumeBytes(output.readableBytes());
+            channel.write(countBytes(output));
+            if (delayNanos > 0 || turnBytes >= MAX_TURN_BYTES) {
+                suspended = true;
+                channel.eventLoop().schedule(this::resumeWriting, delayNanos, TimeUnit.NANOSECONDS);
+                break;
+            }
+            if (turnBytes - flushedBytes >= sliceBytes) {
+                flushedBytes = turnBytes;
+                if (!channel.flush().isWritable()) {
+                    break;
+                }
+            }
+        }
+        channel.flush();
+        return delayNanos;
+    }
+
+    private void resumeWriting() {
+        suspended = false;
+        writeFrames();
+    }
+
+    private void writePendingGoodbye() {
+        ChannelPromise promise = pendingGoodbye;
+        if (promise != null) {
+            pendingGoodbye = null;
+            ByteBuf output = context.allocator.directBuffer();
+            appendFrame(Frame.encodeGoodbye(), output);
+            channel.write(countBytes(output), promise);
+        }
+    }
+
+    /** Concatenates queued frames up to the start of the first large payload. */
+    private @Nullable ByteBuf takeBatch() {
+        Frame frame = queue.poll();
+        if (frame == null) {
+            return null;
+        }
+        ByteBuf output = context.allocator.directBuffer(frame.body().readableBytes() + 256);
+        while (frame != null) {
+            int originalBytes = frame.getLength();
+            frame = compressor.compressIfProfitable(frame);
+            context.getCounter(PeerMetric.PEER_COMPRESSION_SAVED_BYTES_TOTAL).add(originalBytes - frame.getLength());
+            appendFrame(frame, output);
+            frame = unsentPayload == null && output.readableBytes() < MAX_BATCH_BYTES ? queue.poll() : null;
+        }
+        return output;
+    }
+
+    private void appendFrame(Frame frame, ByteBuf output) {
+        frame.writeHeaderAndBody(output);
+        if (frame.payload().readableBytes() > MAX_COPIED_PAYLOAD_BYTES) {
+            unsentPayload = frame.payload().retain();
+        } else {
+            output.writeBytes(frame.payload());
+        }
+        frame.release();
+    }
+
+    private ByteBuf takeSlice(ByteBuf payload, int sliceBytes) {
+        if (payload.readableBytes() > sliceBytes) {
+            return payload.readSlice(sliceBytes).retain();
+        }
+        unsentPayload = null;
+        return payload;
+    }
+
+    private ByteBuf countBytes(ByteBuf output) {
+        context.getCounter(PeerMetric.PEER_SENT_BYTES_TOTAL).add(output.readableBytes());
+        return output;
+    }
+
+    /** Called once a second; returns how long the socket has refused more bytes. */
+    int updateStalledSeconds() {
+        stalledSeconds = channel.isWritable() ? 0 : stalledSeconds + 1;
+        return stalledSeconds;
+    }
+
+    void release() {
+        if (unsentPayload != null) {
+            unsentPayload.release();
+            unsentPayload = null;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.spongepool.node.peer;
+
+import io.spongepool.core.message.PeerListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs network events on the core executor, and keeps those that precede the listener. Thread-safe. */
+final class ListenerDispatcher {
+    private final Executor core;
+    private final List<Consumer<PeerListener>> earlyEvents = new ArrayList<>();
+    private @Nullable PeerListener listener;
+
+    ListenerDispatcher(Executor core) {
+        this.core = core;
+    }
+
+    void setListener(PeerListener newListener) {
+        core.execute(() -> {
+            listener = newListener;
+            earlyEvents.forEach(event -> event.accept(newListener));
+            earlyEvents.clear();
+        });
+    }
+
+    void dispatchEvent(Consumer<PeerListener> event) {
+        core.execute(() -> {
+            if (listener == null) {
+                earlyEvents.add(event);
+            } else {
+                event.accept(listener);
+            }
+        });
+    }
+}

@@ -1,0 +1,76 @@
+package io.spongepool.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.CorruptedFrameException;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+
+/** Converts payloads to and from LZ4 blocks. The native library loads on first use. */
+final class Lz4Codec {
+    private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+
+    private Lz4Codec() {}
+
+    /** Borrows {@code frame} and returns a new frame, which may be longer. */
+    static Frame compressFrame(Frame frame, ByteBufAllocator allocator) {
+        int length = frame.payload().readableBytes();
+        int capacity = LZ4.fastCompressor().maxCompressedLength(length);
+        ByteBuf source = retainContiguous(frame.payload(), allocator);
+        try {
+            ByteBuf target = allocator.directBuffer(capacity);
+            target.writerIndex(LZ4.fastCompressor()
+                    .compress(
+                            source.nioBuffer().slice(),
+                            0,
+                            length,
+                            target.nioBuffer(0, capacity).slice(),
+                            0,
+                            capacity));
+            return new Frame(frame.type(), frame.body().retain(), target, length);
+        } finally {
+            source.release();
+        }
+    }
+
+    /** Takes ownership of {@code frame}, also on failure, and returns a new frame. */
+    static Frame decompressFrame(Frame frame, ByteBufAllocator allocator) {
+        int expectedBytes = frame.uncompressedBytes();
+        ByteBuf source = retainContiguous(frame.payload(), allocator);
+        ByteBuf target = allocator.directBuffer(expectedBytes);
+        try {
+            int actualBytes = source.isReadable()
+                    ? LZ4.safeDecompressor()
+                            .decompress(
+                                    source.nioBuffer().slice(),
+                                    0,
+                                    source.readableBytes(),
+                                    target.nioBuffer(0, expectedBytes).slice(),
+                                    0,
+                                    expectedBytes)
+                    : 0;
+            if (actualBytes != expectedBytes) {
+                throw new CorruptedFrameException(
+                        "LZ4 payload decompresses to " + actualBytes + " bytes, expected " + expectedBytes);
+            }
+            return new Frame(
+                    frame.type(),
+                    frame.body().retain(),
+                    target.writerIndex(actualBytes).retain(),
+                    0);
+        } catch (LZ4Exception e) {
+            throw new CorruptedFrameException("LZ4 payload is malformed", e);
+        } finally {
+            source.release();
+            target.release();
+            frame.release();
+        }
+    }
+
+    private static ByteBuf retainContiguous(ByteBuf buffer, ByteBufAllocator allocator) {
+        int length = buffer.readableBytes();
+        return buffer.isDirect() && buffer.nioBufferCount() == 1
+                ? buffer.retain()
+                : allocator.directBuffer(length).writeBytes(buffer, buffer.readerIndex(), length);
+    }
+}

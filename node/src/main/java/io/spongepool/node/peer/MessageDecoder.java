@@ -1,0 +1,173 @@
+package io.spongepool.node.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.Member;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.HolderState;
+import io.spongepool.core.status.NodeSummary;
+import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.protocol.TierBytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Parses the body of a borrowed frame. Malformed input throws {@link CorruptedFrameException}. */
+final class MessageDecoder {
+    private static final int MAX_STRING_BYTES = 4096;
+
+    private final Frame frame;
+
+    MessageDecoder(Frame frame) {
+        this.frame = frame;
+    }
+
+    NodeInfo decodeHello() {
+        return requireEnd(readNode());
+    }
+
+    /** Returns a message that owns a new reference to the frame's payload. */
+    PeerMessage decodeMessage() {
+        PeerMessage message = requireEnd(readMessage(new BufferPayload(frame.payload())));
+        if (frame.type().hasPayload()) {
+            frame.payload().retain();
+        }
+        return message;
+    }
+
+    static int checkRange(String field, int value, int max) {
+        if (value < 0 || value > max) {
+            throw new CorruptedFrameException(field + " " + value + " is outside the range 0 to " + max);
+        }
+        return value;
+    }
+
+    private PeerMessage readMessage(Payload payload) {
+        return switch (frame.type()) {
+            case HELLO, GOODBYE -> throw new CorruptedFrameException("Unexpected " + frame.type() + " frame");
+            case PUT ->
+                new PeerMessage.Put(
+                        readLong(),
+                        readLong(),
+                        readLong(),
+                        readEnum(PeerMessage.PutTarget.values()),
+                        readLeaseMillis(),
+                        readInt(),
+                        payload);
+            case PUT_REPLY ->
+                new PeerMessage.PutReply(readLong(), readLoad(), readEnum(PeerMessage.PutResult.values()));
+            case GET ->
+                new PeerMessage.Get(
+                        readLong(),
+                        readLong(),
+                        readLong(),
+                        checkRange("Get offset", readInt(), CoreSettings.MAX_CHUNK_BYTES),
+                        checkRange("Get length", readInt(), CoreSettings.MAX_CHUNK_BYTES));
+            case GET_REPLY -> new PeerMessage.GetReply(readLong(), readLoad(), payload);
+            case GET_FAILURE ->
+                new PeerMessage.GetFailure(readLong(), readLoad(), readEnum(PeerMessage.GetError.values()));
+            case DELETE -> new PeerMessage.Delete(readLong(), readLong(), readSequences());
+            case PROBE -> new PeerMessage.Probe(readLong());
+            case LOAD_REPLY -> new PeerMessage.LoadReply(readLong(), readLoad());
+            case RENEW ->
+                new PeerMessage.Renew(readLong(), readLong(), readLeaseMillis(), readLong(), readLong(), readLong());
+            case INVENTORY -> new PeerMessage.Inventory(readLong(), readLoad(), readLong(), readSequences());
+            case EVICT -> new PeerMessage.Evict(readLong(), readSequences());
+            case REPORT -> new PeerMessage.Report(readSummary());
+            case SAMPLE_REQUEST ->
+                new PeerMessage.SampleRequest(readLong(), checkRange("Sample count", readInt(), Integer.MAX_VALUE));
+            case SAMPLE_REPLY ->
+                new PeerMessage.SampleReply(
+                        readLong(),
+                        readLoad(),
+                        readInt(),
+                        readList(PeerMessage.MAX_MEMBER_COUNT, () -> new Member(readNode(), readLoad())));
+            case SUMMARY_REQUEST -> new PeerMessage.SummaryRequest(readLong());
+            case SUMMARY_REPLY ->
+                new PeerMessage.SummaryReply(
+                        readLong(), readLoad(), readList(PeerMessage.MAX_MEMBER_COUNT, this::readSummary));
+        };
+    }
+
+    private NodeInfo readNode() {
+        return new NodeInfo(readString(), readString(), readString());
+    }
+
+    private Load readLoad() {
+        return new Load(readLong(), readLong(), readLong(), readLong(), readLong(), readInt(), readInt());
+    }
+
+    private NodeSummary readSummary() {
+        return new NodeSummary(
+                readNode(),
+                readLoad(),
+                readEnum(HolderState.values()),
+                readLong(),
+                readLong(),
+                readTierBytes(),
+                readTierBytes(),
+                readInt(),
+                readInt(),
+                readString(),
+                readLong());
+    }
+
+    private TierBytes readTierBytes() {
+        return new TierBytes(readLong(), readLong(), readLong(), readLong());
+    }
+
+    private int readLeaseMillis() {
+        return checkRange("Lease duration", readInt(), Integer.MAX_VALUE);
+    }
+
+    private List<Long> readSequences() {
+        return readList(PeerMessage.MAX_SEQUENCE_COUNT, this::readLong);
+    }
+
+    private <T> List<T> readList(int maxCount, Supplier<T> elementReader) {
+        int count = checkRange("List length", readInt(), maxCount);
+        List<T> elements = new ArrayList<>();
+        while (elements.size() < count) {
+            elements.add(elementReader.get());
+        }
+        return elements;
+    }
+
+    private <T> T readEnum(T[] constants) {
+        return constants[checkRange("Enum code", requireBytes(1).readUnsignedByte(), constants.length - 1)];
+    }
+
+    private String readString() {
+        int length = checkRange("String length", requireBytes(Short.BYTES).readUnsignedShort(), MAX_STRING_BYTES);
+        return requireBytes(length).readCharSequence(length, UTF_8).toString();
+    }
+
+    private long readLong() {
+        return requireBytes(Long.BYTES).readLong();
+    }
+
+    private int readInt() {
+        return requireBytes(Integer.BYTES).readInt();
+    }
+
+    private ByteBuf requireBytes(int length) {
+        if (frame.body().readableBytes() < length) {
+            throw new CorruptedFrameException("The body of a " + frame.type() + " frame is truncated");
+        }
+        return frame.body();
+    }
+
+    private <T> T requireEnd(T value) {
+        if (frame.body().isReadable()) {
+            throw new CorruptedFrameException("The body of a " + frame.type() + " frame has "
+                    + frame.body().readableBytes() + " trailing bytes");
+        }
+        return value;
+    }
+}

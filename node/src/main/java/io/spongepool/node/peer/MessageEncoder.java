@@ -1,0 +1,132 @@
+package io.spongepool.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.NodeSummary;
+import io.spongepool.protocol.TierBytes;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Appends frame bodies to a borrowed buffer. {@link MessageDecoder} is the inverse. */
+final class MessageEncoder {
+    private final ByteBuf output;
+
+    MessageEncoder(ByteBuf output) {
+        this.output = output;
+    }
+
+    /** Writes all fields of {@code message} but its payload, and returns its type. */
+    FrameType writeMessage(PeerMessage message) {
+        if (message instanceof PeerMessage.Reply reply) {
+            output.writeLong(reply.requestId());
+            writeLoad(reply.load());
+            return writeReply(reply);
+        } else if (message instanceof PeerMessage.Put put) {
+            output.writeLong(put.requestId()).writeLong(put.ownerId()).writeLong(put.sequence());
+            writeEnum(put.target());
+            output.writeInt(put.leaseMillis()).writeInt(put.checksum());
+            return FrameType.PUT;
+        } else if (message instanceof PeerMessage.Get get) {
+            output.writeLong(get.requestId()).writeLong(get.ownerId()).writeLong(get.sequence());
+            output.writeInt(get.offset()).writeInt(get.length());
+            return FrameType.GET;
+        } else if (message instanceof PeerMessage.Delete delete) {
+            output.writeLong(delete.requestId()).writeLong(delete.ownerId());
+            writeList(delete.sequences(), output::writeLong);
+            return FrameType.DELETE;
+        } else if (message instanceof PeerMessage.Probe probe) {
+            output.writeLong(probe.requestId());
+            return FrameType.PROBE;
+        } else if (message instanceof PeerMessage.Renew renew) {
+            output.writeLong(renew.requestId()).writeLong(renew.ownerId()).writeInt(renew.leaseMillis());
+            output.writeLong(renew.start()).writeLong(renew.horizon()).writeLong(renew.digest());
+            return FrameType.RENEW;
+        } else if (message instanceof PeerMessage.Evict evict) {
+            output.writeLong(evict.ownerId());
+            writeList(evict.sequences(), output::writeLong);
+            return FrameType.EVICT;
+        } else if (message instanceof PeerMessage.Report report) {
+            writeSummary(report.summary());
+            return FrameType.REPORT;
+        } else if (message instanceof PeerMessage.SampleRequest request) {
+            output.writeLong(request.requestId()).writeInt(request.count());
+            return FrameType.SAMPLE_REQUEST;
+        }
+        output.writeLong(((PeerMessage.SummaryRequest) message).requestId());
+        return FrameType.SUMMARY_REQUEST;
+    }
+
+    private FrameType writeReply(PeerMessage.Reply message) {
+        if (message instanceof PeerMessage.PutReply reply) {
+            writeEnum(reply.result());
+            return FrameType.PUT_REPLY;
+        } else if (message instanceof PeerMessage.GetReply) {
+            return FrameType.GET_REPLY;
+        } else if (message instanceof PeerMessage.GetFailure failure) {
+            writeEnum(failure.error());
+            return FrameType.GET_FAILURE;
+        } else if (message instanceof PeerMessage.LoadReply) {
+            return FrameType.LOAD_REPLY;
+        } else if (message instanceof PeerMessage.Inventory inventory) {
+            output.writeLong(inventory.end());
+            writeList(inventory.sequences(), output::writeLong);
+            return FrameType.INVENTORY;
+        } else if (message instanceof PeerMessage.SampleReply reply) {
+            output.writeInt(reply.memberCount());
+            writeList(reply.members(), member -> {
+                writeNode(member.node());
+                writeLoad(member.load());
+            });
+            return FrameType.SAMPLE_REPLY;
+        }
+        writeList(((PeerMessage.SummaryReply) message).summaries(), this::writeSummary);
+        return FrameType.SUMMARY_REPLY;
+    }
+
+    void writeNode(NodeInfo node) {
+        writeString(node.address());
+        writeString(node.machineId());
+        writeString(node.rack());
+    }
+
+    private void writeLoad(Load load) {
+        output.writeLong(load.incarnation()).writeLong(load.lendLimitBytes());
+        output.writeLong(load.lenderBackedFreeBytes()).writeLong(load.ownerBackedFreeBytes());
+        output.writeLong(load.diskFreeBytes()).writeInt(load.diskQueueMillis()).writeInt(load.windowBytes());
+    }
+
+    private void writeSummary(NodeSummary summary) {
+        writeNode(summary.node());
+        writeLoad(summary.load());
+        writeEnum(summary.state());
+        output.writeLong(summary.lentBytes()).writeLong(summary.heldDiskBytes());
+        writeTierBytes(summary.storedBytes());
+        writeTierBytes(summary.writeRates());
+        output.writeInt(summary.sessionCount()).writeInt(summary.degradedStripeCount());
+        writeString(summary.largestTaskName());
+        output.writeLong(summary.largestSessionBytes());
+    }
+
+    private void writeTierBytes(TierBytes bytes) {
+        output.writeLong(bytes.localMemory()).writeLong(bytes.remoteMemory());
+        output.writeLong(bytes.localDisk()).writeLong(bytes.remoteDisk());
+    }
+
+    @SuppressWarnings("EnumOrdinal") // FrameCodecTest pins the order of the constants.
+    void writeEnum(Enum<?> value) {
+        output.writeByte(value.ordinal());
+    }
+
+    private void writeString(String value) {
+        output.writeShort(ByteBufUtil.utf8Bytes(value));
+        ByteBufUtil.writeUtf8(output, value);
+    }
+
+    private <T> void writeList(List<T> elements, Consumer<T> elementWriter) {
+        output.writeInt(elements.size());
+        elements.forEach(elementWriter);
+    }
+}

@@ -1,0 +1,120 @@
+package io.spongepool.node.peer;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerListener;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.port.Network;
+import io.spongepool.node.security.Credentials;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The network between nodes, specified in docs/peer-protocol.md. Thread-safe. */
+public final class PeerNetwork implements Network, AutoCloseable {
+    private final PeerContext context;
+    private final ListenerDispatcher dispatcher;
+    private final Router router;
+    private final EventLoopGroup eventLoops;
+    private final SocketConnector connector;
+    private final Channel serverChannel;
+    private final Future<?> timeoutTimer;
+
+    private PeerNetwork(
+            PeerContext context, @Nullable Credentials credentials, EventLoopGroup eventLoops, Executor core)
+            throws IOException {
+        this.context = context;
+        this.eventLoops = eventLoops;
+        dispatcher = new ListenerDispatcher(core);
+        router = new Router(context, dispatcher);
+        connector = new SocketConnector(context, router, eventLoops, credentials);
+        serverChannel = connector.bindServer();
+        timeoutTimer = serverChannel.eventLoop().scheduleWithFixedDelay(this::checkTimeouts, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /**
+     * Binds the listening socket. Null {@code credentials} disable authentication and encryption, which saves CPU
+     * (journal/transport.md) and is safe only where nothing but nodes can reach the port.
+     */
+    public static PeerNetwork bind(
+            NodeInfo self,
+            PeerSettings settings,
+            @Nullable Credentials credentials,
+            ByteBufAllocator allocator,
+            Executor core)
+            throws IOException {
+        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+                settings.resolveThreadCount(),
+                new DefaultThreadFactory("spongepool-peer", true),
+                EpollIoHandler.newFactory());
+        try {
+            return new PeerNetwork(new PeerContext(self, settings, allocator), credentials, eventLoops, core);
+        } catch (IOException | RuntimeException e) {
+            stopEventLoops(eventLoops);
+            throw e;
+        }
+    }
+
+    /** Starts accepting connections and delivering events, those of earlier sends included. */
+    public void start(PeerListener listener) {
+        dispatcher.setListener(listener);
+        serverChannel.config().setAutoRead(true);
+    }
+
+    @Override
+    public void send(String address, PeerMessage message) {
+        if (address.equals(context.self.address())) {
+            router.deliverMessages(context.self, List.of(message));
+            return;
+        }
+        Frame frame = Frame.encodeMessage(message);
+        if (router.offerFrame(address, frame, connector::dialRoute)) {
+            context.getCounter(PeerMetric.PEER_SENT_MESSAGES_TOTAL).increment();
+            return;
+        }
+        frame.release();
+        context.getCounter(PeerMetric.PEER_DROPPED_MESSAGES_TOTAL).increment();
+        if (message instanceof PeerMessage.GetReply reply) {
+            // Many owners can fill a holder's queues together; they should not wait for a timeout.
+            send(address, new PeerMessage.GetFailure(reply.requestId(), reply.load(), PeerMessage.GetError.RETRY));
+        }
+    }
+
+    public Map<PeerMetric, Long> getMetrics() {
+        Map<PeerMetric, Long> values = new EnumMap<>(PeerMetric.class);
+        for (PeerMetric metric : PeerMetric.values()) {
+            values.put(metric, context.getCounter(metric).sum());
+        }
+        values.put(PeerMetric.PEER_CONNECTIONS, (long) router.getConnectionCount());
+        values.put(PeerMetric.PEER_PARTIAL_BYTES, context.receiveBudget.getReservedBytes());
+        return values;
+    }
+
+    /** Advances all timeouts by one second. */
+    void checkTimeouts() {
+        router.checkTimeouts();
+    }
+
+    /** Closes all sockets, drops unsent messages and waits for the threads. Do not call it from a core task. */
+    @Override
+    public void close() {
+        timeoutTimer.cancel(false);
+        router.close();
+        connector.close();
+        stopEventLoops(eventLoops);
+    }
+
+    private static void stopEventLoops(EventLoopGroup eventLoops) {
+        eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

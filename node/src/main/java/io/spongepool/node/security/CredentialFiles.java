@@ -1,0 +1,83 @@
+package io.spongepool.node.security;
+
+import static io.spongepool.node.security.Credentials.NODE_FILE;
+import static io.spongepool.node.security.Credentials.TRUSTED_FILE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Generates and rotates a cluster's credential directory. Nodes that are one rotation step apart accept each other, so
+ * each step is followed by copying the directory to all nodes and a rolling restart.
+ */
+public final class CredentialFiles {
+    private static final String NEXT_FILE = "next.pem";
+
+    private CredentialFiles() {}
+
+    public static boolean exists(Path directory) {
+        return Files.exists(directory.resolve(NODE_FILE)) || Files.exists(directory.resolve(TRUSTED_FILE));
+    }
+
+    /** Generates the credentials of a new cluster. Existing credentials are never overwritten. */
+    public static void generate(Path directory) throws IOException {
+        if (exists(directory)) {
+            throw new IOException(directory + " already contains credentials");
+        }
+        if (!Files.isDirectory(directory)) {
+            Files.setPosixFilePermissions(
+                    Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+        }
+        CertificateIssuer.issueCredentials(directory.resolve(NODE_FILE), Instant.now());
+        trustOnlyActiveAuthority(directory);
+    }
+
+    /** Step 1: generates the next credentials and trusts their CA as well. Idempotent. */
+    public static void prepareRotation(Path directory) throws IOException {
+        List<X509Certificate> authorities = PemFile.readCertificates(directory.resolve(TRUSTED_FILE));
+        Path nextFile = directory.resolve(NEXT_FILE);
+        if (!Files.exists(nextFile)) {
+            CertificateIssuer.issueCredentials(nextFile, Instant.now());
+        }
+        PemFile.writeFile(
+                directory.resolve(TRUSTED_FILE),
+                null,
+                Stream.concat(authorities.stream(), Stream.of(readAuthority(nextFile)))
+                        .distinct()
+                        .toList());
+    }
+
+    /** Step 2: makes the next credentials the active ones. The previous CA stays trusted. */
+    public static void activateRotation(Path directory) throws IOException {
+        Path nextFile = directory.resolve(NEXT_FILE);
+        if (!Files.exists(nextFile)) {
+            throw new IOException("No rotation is prepared: " + nextFile + " does not exist");
+        }
+        Credentials.load(nextFile, directory.resolve(TRUSTED_FILE));
+        Files.move(nextFile, directory.resolve(NODE_FILE), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Step 3: trusts only the CA of the active credentials. Idempotent. */
+    public static void finishRotation(Path directory) throws IOException {
+        if (Files.exists(directory.resolve(NEXT_FILE))) {
+            throw new IOException("The rotation in " + directory + " is prepared but not activated");
+        }
+        trustOnlyActiveAuthority(directory);
+    }
+
+    private static void trustOnlyActiveAuthority(Path directory) throws IOException {
+        PemFile.writeFile(directory.resolve(TRUSTED_FILE), null, List.of(readAuthority(directory.resolve(NODE_FILE))));
+    }
+
+    private static X509Certificate readAuthority(Path file) throws IOException {
+        List<X509Certificate> chain = PemFile.readCertificates(file);
+        return chain.get(chain.size() - 1);
+    }
+}

@@ -1,0 +1,104 @@
+package io.spongepool.node.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
+
+/** A node's private key and certificate chain, and the certificate authorities (CAs) that it trusts. */
+public final class Credentials {
+    static final String NODE_FILE = "node.pem";
+    static final String TRUSTED_FILE = "trusted.pem";
+
+    private final PrivateKey key;
+    private final List<X509Certificate> chain;
+    private final List<X509Certificate> authorities;
+
+    private Credentials(Path nodeFile, Path trustedFile) throws IOException {
+        key = PemFile.readKey(nodeFile);
+        chain = PemFile.readCertificates(nodeFile);
+        authorities = PemFile.readCertificates(trustedFile);
+    }
+
+    /** Loads and validates the credentials in {@code directory}. An exception names the file to fix. */
+    public static Credentials load(Path directory) throws IOException {
+        return load(directory.resolve(NODE_FILE), directory.resolve(TRUSTED_FILE));
+    }
+
+    static Credentials load(Path nodeFile, Path trustedFile) throws IOException {
+        Credentials credentials = new Credentials(nodeFile, trustedFile);
+        if (Files.getPosixFilePermissions(nodeFile).contains(PosixFilePermission.OTHERS_READ)) {
+            throw new IOException(
+                    nodeFile + " contains a private key and is readable by all users; set its mode to 0600");
+        }
+        try {
+            if (!credentials.hasMatchingKey()) {
+                throw new IOException("The private key in " + nodeFile + " does not match its first certificate");
+            }
+            credentials.validateChain();
+        } catch (GeneralSecurityException e) {
+            throw new IOException(
+                    "The certificate in " + nodeFile + " (expiry " + credentials.getExpiry()
+                            + ") is not valid under the CAs in " + trustedFile + ": " + e.getMessage(),
+                    e);
+        }
+        return credentials;
+    }
+
+    private boolean hasMatchingKey() throws GeneralSecurityException {
+        Signature algorithm = Signature.getInstance("SHA256withECDSA");
+        algorithm.initSign(key);
+        byte[] signature = algorithm.sign();
+        algorithm.initVerify(chain.get(0).getPublicKey());
+        return algorithm.verify(signature);
+    }
+
+    private void validateChain() throws GeneralSecurityException {
+        PKIXParameters parameters = new PKIXParameters(authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()));
+        parameters.setRevocationEnabled(false);
+        List<X509Certificate> path = chain.stream()
+                .takeWhile(certificate -> !authorities.contains(certificate))
+                .toList();
+        CertPathValidator.getInstance("PKIX")
+                .validate(CertificateFactory.getInstance("X.509").generateCertPath(path), parameters);
+    }
+
+    @SuppressWarnings("JavaUtilDate") // X509Certificate has no other accessor.
+    public Instant getExpiry() {
+        return chain.get(0).getNotAfter().toInstant();
+    }
+
+    public SslContext createServerContext() throws SSLException {
+        return buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+    }
+
+    public SslContext createClientContext() throws SSLException {
+        // A certificate proves membership of the cluster, not a host name.
+        return buildContext(SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
+    }
+
+    private SslContext buildContext(SslContextBuilder builder) throws SSLException {
+        return builder.sslProvider(SslProvider.OPENSSL)
+                .protocols("TLSv1.3")
+                .trustManager(authorities)
+                .build();
+    }
+}

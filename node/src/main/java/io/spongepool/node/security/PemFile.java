@@ -1,0 +1,112 @@
+package io.spongepool.node.security;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes certificates and PKCS #8 EC keys in PEM, with the JDK only. */
+final class PemFile {
+    private static final int MAX_FILE_BYTES = 64 << 10;
+    private static final String CERTIFICATE_LABEL = "CERTIFICATE";
+    private static final String KEY_LABEL = "PRIVATE KEY";
+
+    private PemFile() {}
+
+    static List<X509Certificate> readCertificates(Path file) throws IOException {
+        try {
+            List<X509Certificate> certificates = new ArrayList<>();
+            for (byte[] block : readBlocks(file, CERTIFICATE_LABEL)) {
+                certificates.add((X509Certificate)
+                        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(block)));
+            }
+            return List.copyOf(certificates);
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException(file + " contains a malformed certificate: " + e.getMessage(), e);
+        }
+    }
+
+    static PrivateKey readKey(Path file) throws IOException {
+        try {
+            return KeyFactory.getInstance("EC")
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(readBlocks(file, KEY_LABEL).get(0)));
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException("The private key in " + file + " is not an EC key in PKCS #8 format", e);
+        }
+    }
+
+    private static List<byte[]> readBlocks(Path file, String label) throws IOException {
+        String text;
+        try {
+            if (Files.size(file) > MAX_FILE_BYTES || !Files.isRegularFile(file)) {
+                throw new IOException(file + " must be a regular file of at most " + MAX_FILE_BYTES + " bytes");
+            }
+            text = Files.readString(file, ISO_8859_1);
+        } catch (NoSuchFileException e) {
+            throw new IOException(
+                    file
+                            + " does not exist; copy the cluster's credentials there, or generate them with 'spongepool init'",
+                    e);
+        } catch (AccessDeniedException e) {
+            throw new IOException(file + " is not readable by user " + System.getProperty("user.name"), e);
+        }
+        List<byte[]> blocks = Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END " + label + "-----")
+                .matcher(text)
+                .results()
+                .map(match -> Base64.getMimeDecoder().decode(match.group(1)))
+                .toList();
+        if (blocks.isEmpty()) {
+            throw new IOException(file + " contains no PEM block labeled " + label);
+        }
+        return blocks;
+    }
+
+    /** Replaces {@code file} atomically, with mode 0600 and the owner of its directory. */
+    static void writeFile(Path file, @Nullable PrivateKey key, List<X509Certificate> certificates) throws IOException {
+        Path directory = file.toAbsolutePath().resolveSibling(".");
+        Path temporaryFile = Files.createTempFile(
+                directory,
+                "pem",
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try {
+            StringBuilder text = new StringBuilder(key == null ? "" : formatBlock(KEY_LABEL, key.getEncoded()));
+            for (X509Certificate certificate : certificates) {
+                text.append(formatBlock(CERTIFICATE_LABEL, certificate.getEncoded()));
+            }
+            Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            // A rotation by root must leave the files readable by the node's user.
+            Files.setOwner(temporaryFile, Files.getOwner(directory));
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("Cannot encode a certificate for " + file, e);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private static String formatBlock(String label, byte[] content) {
+        return "-----BEGIN " + label + "-----\n"
+                + Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content) + "\n-----END " + label
+                + "-----\n";
+    }
+}
