@@ -1,0 +1,112 @@
+package io.spongepool.node.memory;
+
+import io.spongepool.core.api.AdminService;
+import io.spongepool.core.port.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the pool limit follow the memory that the machine and the node's cgroups have available. Thread-safe. */
+public final class PoolLimitController implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PoolLimitController.class);
+    private static final Path PROC_DIRECTORY = Path.of("/proc");
+    private static final long ACTIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Applies while the stores are empty, so that there is nothing to give back. */
+    private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A running process can be moved to another cgroup. */
+    private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final PoolLimitPolicy policy;
+    private final AdminService admin;
+    private final LongSupplier residentBytes;
+    private final Executor core;
+    private final Thread thread = new Thread(this::runSamplingLoop, "pool-limit");
+    private SystemMemory systemMemory = new SystemMemory(PROC_DIRECTORY);
+    private long discoveryNanos = System.nanoTime();
+    private long publishedLimitBytes = -1;
+    private volatile boolean closed;
+
+    private PoolLimitController(PoolSettings settings, AdminService admin, LongSupplier residentBytes, Executor core)
+            throws IOException {
+        this.policy = new PoolLimitPolicy(settings);
+        this.admin = admin;
+        this.residentBytes = residentBytes;
+        this.core = core;
+    }
+
+    /** Sets the first limit and starts sampling. {@code getResidentBytes} of both stores must be thread-safe. */
+    public static PoolLimitController start(
+            PoolSettings settings, AdminService admin, MemoryStore localMemory, MemoryStore lentMemory, Executor core)
+            throws IOException {
+        PoolLimitController controller = new PoolLimitController(
+                settings, admin, () -> localMemory.getResidentBytes() + lentMemory.getResidentBytes(), core);
+        controller.updateLimit();
+        controller.thread.setDaemon(true);
+        controller.thread.start();
+        return controller;
+    }
+
+    /** Keeps {@code bytes} more available for 30 seconds, for a container that is starting. It does not block. */
+    public void reserveMemory(String containerId, long bytes) {
+        synchronized (policy) {
+            policy.addReservation(containerId, bytes, System.nanoTime());
+        }
+        LockSupport.unpark(thread);
+    }
+
+    /** Ends the reservation of a stopped container, if it has one. */
+    public void releaseReservation(String containerId) {
+        synchronized (policy) {
+            policy.removeReservation(containerId);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        LockSupport.unpark(thread);
+    }
+
+    private void runSamplingLoop() {
+        boolean failing = false;
+        while (!closed) {
+            try {
+                updateLimit();
+                failing = false;
+            } catch (IOException e) {
+                if (!failing) {
+                    LOG.warn("Cannot read the available memory, so the pool limit stays unchanged: {}", e.toString());
+                }
+                failing = true;
+            }
+            LockSupport.parkNanos(residentBytes.getAsLong() > 0 ? ACTIVE_INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
+        }
+    }
+
+    private void updateLimit() throws IOException {
+        if (System.nanoTime() - discoveryNanos > DISCOVERY_INTERVAL_NANOS) {
+            discoveryNanos = System.nanoTime();
+            systemMemory = new SystemMemory(PROC_DIRECTORY);
+        }
+        // The stores change during the read, and the smaller size never overstates the limit.
+        long earlierResidentBytes = residentBytes.getAsLong();
+        List<MemoryDomain> domains = systemMemory.readDomains();
+        long storeBytes = Math.min(earlierResidentBytes, residentBytes.getAsLong());
+        long limitBytes;
+        synchronized (policy) {
+            limitBytes = policy.updateLimit(domains, storeBytes, System.nanoTime());
+        }
+        if (limitBytes != publishedLimitBytes) {
+            publishedLimitBytes = limitBytes;
+            core.execute(() -> admin.setPoolLimit(limitBytes));
+        }
+    }
+}

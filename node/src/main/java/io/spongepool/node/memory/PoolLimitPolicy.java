@@ -1,0 +1,80 @@
+package io.spongepool.node.memory;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Derives the pool limit from memory samples. It falls at once and rises only after a delay. Not thread-safe. */
+final class PoolLimitPolicy {
+    static final long RAISE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** By then a container's memory shows in the samples, or it grows slowly enough for the headroom. */
+    static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    static final int MAX_RESERVATION_COUNT = 4096;
+    private static final long MAX_RESERVATION_BYTES = 1L << 48;
+
+    private record Reservation(long bytes, long expiryNanos) {}
+
+    private final PoolSettings settings;
+    private final Map<String, Reservation> reservations = new LinkedHashMap<>();
+    private long limitBytes;
+    private boolean raisePending;
+    private long raiseStartNanos;
+    private long raiseLimitBytes;
+
+    PoolLimitPolicy(PoolSettings settings) {
+        this.settings = settings;
+        this.limitBytes = settings.maxPoolBytes();
+    }
+
+    /** Adds or replaces a reservation. Beyond {@link #MAX_RESERVATION_COUNT}, the oldest one expires early. */
+    void addReservation(String containerId, long bytes, long nowNanos) {
+        if (bytes < 0) {
+            throw new IllegalArgumentException("A reservation of " + bytes + " bytes is negative");
+        }
+        reservations.remove(containerId);
+        reservations.put(
+                containerId, new Reservation(Math.min(bytes, MAX_RESERVATION_BYTES), nowNanos + RESERVATION_NANOS));
+        if (reservations.size() > MAX_RESERVATION_COUNT) {
+            reservations.remove(reservations.keySet().iterator().next());
+        }
+    }
+
+    void removeReservation(String containerId) {
+        reservations.remove(containerId);
+    }
+
+    /** Returns the new limit. {@code residentBytes} is what both memory stores occupy, staging included. */
+    long updateLimit(List<MemoryDomain> domains, long residentBytes, long nowNanos) {
+        reservations.values().removeIf(reservation -> nowNanos - reservation.expiryNanos() >= 0);
+        long reservedBytes =
+                reservations.values().stream().mapToLong(Reservation::bytes).sum();
+        long surplusBytes = domains.stream()
+                .mapToLong(domain -> domain.availableBytes()
+                        - Math.min(domain.totalBytes(), settings.getHeadroomBytes(domain.totalBytes())))
+                .min()
+                .orElseThrow();
+        long targetBytes = Math.max(
+                0,
+                Math.min(
+                        settings.maxPoolBytes(),
+                        residentBytes + surplusBytes - reservedBytes - settings.stagingBytes()));
+        if (targetBytes <= limitBytes) {
+            limitBytes = targetBytes;
+            raisePending = false;
+        } else if (!raisePending) {
+            raisePending = true;
+            raiseStartNanos = nowNanos;
+            raiseLimitBytes = targetBytes;
+        } else {
+            raiseLimitBytes = Math.min(raiseLimitBytes, targetBytes);
+            if (nowNanos - raiseStartNanos >= RAISE_DELAY_NANOS) {
+                limitBytes = raiseLimitBytes;
+                raisePending = false;
+            }
+        }
+        return limitBytes;
+    }
+}

@@ -1,0 +1,119 @@
+package io.spongepool.node.memory;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the memory of the machine, and of this process's cgroup and its ancestors, in cgroup v1 or v2. */
+final class SystemMemory {
+    /** cgroup v1 reports the absence of a limit as a value near {@code Long.MAX_VALUE}. */
+    private static final long UNLIMITED_BYTES = 1L << 60;
+
+    private record Layout(List<String> limitFiles, String usageFile, List<String> reclaimableKeys) {}
+
+    private static final Layout VERSION_1 = new Layout(
+            List.of("memory.limit_in_bytes"),
+            "memory.usage_in_bytes",
+            List.of("total_inactive_file", "total_active_file"));
+
+    /** Above memory.high the kernel throttles the cgroup, which would stall its tasks. */
+    private static final Layout VERSION_2 = new Layout(
+            List.of("memory.max", "memory.high"),
+            "memory.current",
+            List.of("inactive_file", "active_file", "slab_reclaimable"));
+
+    private record Cgroup(Path directory, Layout layout) {}
+
+    private final Path memoryInfoFile;
+    private final List<Cgroup> cgroups = new ArrayList<>();
+
+    /** {@code procDirectory} is the mount point of procfs. */
+    SystemMemory(Path procDirectory) throws IOException {
+        memoryInfoFile = procDirectory.resolve("meminfo");
+        // ISO 8859-1 accepts unrelated mount points whose names are not valid UTF-8.
+        List<String> mounts = Files.readAllLines(procDirectory.resolve("self/mountinfo"), StandardCharsets.ISO_8859_1);
+        for (String membership : Files.readAllLines(procDirectory.resolve("self/cgroup"))) {
+            String[] fields = membership.split(":", 3);
+            if (fields[1].isEmpty() || hasMemoryController(fields[1])) {
+                addHierarchy(Path.of(fields[2]), fields[1].isEmpty(), mounts);
+            }
+        }
+    }
+
+    /** Returns the machine and each cgroup that has a limit now. */
+    List<MemoryDomain> readDomains() throws IOException {
+        List<String> memoryInfo = Files.readAllLines(memoryInfoFile);
+        List<MemoryDomain> domains = new ArrayList<>();
+        domains.add(new MemoryDomain(
+                1024 * sumValues(memoryInfo, List.of("MemTotal:")),
+                1024 * sumValues(memoryInfo, List.of("MemAvailable:"))));
+        for (Cgroup cgroup : cgroups) {
+            long limitBytes = UNLIMITED_BYTES;
+            for (String name : cgroup.layout().limitFiles()) {
+                // The root cgroup of v2, and one without the memory controller, have no limit files.
+                if (Files.exists(cgroup.directory().resolve(name))) {
+                    limitBytes =
+                            Math.min(limitBytes, readBytes(cgroup.directory().resolve(name)));
+                }
+            }
+            if (limitBytes < UNLIMITED_BYTES) {
+                long usedBytes =
+                        readBytes(cgroup.directory().resolve(cgroup.layout().usageFile()))
+                                - sumValues(
+                                        Files.readAllLines(cgroup.directory().resolve("memory.stat")),
+                                        cgroup.layout().reclaimableKeys());
+                domains.add(new MemoryDomain(
+                        Math.min(limitBytes, domains.get(0).totalBytes()), limitBytes - Math.max(0, usedBytes)));
+            }
+        }
+        return domains;
+    }
+
+    private void addHierarchy(Path cgroupPath, boolean version2, List<String> mounts) {
+        for (String mount : mounts) {
+            // proc(5): ID PARENT DEVICE ROOT MOUNT_POINT OPTIONS [OPTIONAL...] - TYPE SOURCE SUPER_OPTIONS
+            List<String> fields = List.of(mount.split(" ", -1));
+            String type = fields.get(fields.indexOf("-") + 1);
+            boolean matches = version2
+                    ? type.equals("cgroup2")
+                    : type.equals("cgroup") && hasMemoryController(fields.get(fields.size() - 1));
+            if (matches && cgroupPath.startsWith(decodePath(fields.get(3)))) {
+                Path mountPoint = decodePath(fields.get(4));
+                for (Path directory =
+                                mountPoint.resolve(decodePath(fields.get(3)).relativize(cgroupPath));
+                        directory != null && directory.startsWith(mountPoint);
+                        directory = directory.getParent()) {
+                    cgroups.add(new Cgroup(directory, version2 ? VERSION_2 : VERSION_1));
+                }
+            }
+        }
+    }
+
+    private static Path decodePath(String field) {
+        return Path.of(field.replace("\\040", " ").replace("\\134", "\\"));
+    }
+
+    private static boolean hasMemoryController(String commaSeparatedNames) {
+        return ("," + commaSeparatedNames + ",").contains(",memory,");
+    }
+
+    private static long readBytes(Path file) throws IOException {
+        String text = Files.readAllLines(file).get(0);
+        return text.equals("max") ? UNLIMITED_BYTES : Long.parseLong(text);
+    }
+
+    private static long sumValues(List<String> lines, List<String> keys) {
+        long sum = 0;
+        for (String line : lines) {
+            int keyLength = line.indexOf(' ');
+            if (keyLength > 0 && keys.contains(line.substring(0, keyLength))) {
+                sum += Long.parseLong(
+                        line.substring(keyLength).replace("kB", "").strip());
+            }
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,180 @@
+package io.spongepool.node.metadata;
+
+import io.spongepool.node.os.MemoryMapping;
+import io.spongepool.node.os.NativeFile;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.zip.CRC32C;
+
+/**
+ * One of the two mapped files of the metadata log; docs/storage-format.md has the layout. The commit word holds the
+ * committed length and the CRC32C of those bytes, and changes with one atomic store. So whatever lies beyond that
+ * length is a torn append, and any mismatch within it is corruption.
+ */
+final class LogFile implements AutoCloseable {
+    static final int HEADER_BYTES = 24;
+    static final int MAX_BYTES = 2047 << 20;
+    static final int COMMIT_OFFSET = 16;
+
+    private static final int MAGIC = 0x53504d4c; // "SPML"
+    private static final int VERSION = 1;
+    private static final int VERSION_OFFSET = 4;
+    private static final int GENERATION_OFFSET = 8;
+
+    /** The commit word of a file without valid records. It is not 0, which damage commonly produces. */
+    private static final long STANDBY = 0xff5354414e444259L;
+
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    final Path path;
+    private final NativeFile file;
+    private final MemoryMapping mapping;
+    private final ByteBuffer bytes;
+    private final CRC32C checksum = new CRC32C();
+    private int capacity;
+    private int length = HEADER_BYTES;
+
+    /** Maps the largest possible file, so that growth needs no new mapping. */
+    LogFile(Path path) throws IOException {
+        this.path = path;
+        capacity = (int) Math.min(MAX_BYTES, Files.size(path));
+        file = NativeFile.open(path);
+        mapping = MemoryMapping.mapFile(file, MAX_BYTES);
+        bytes = mapping.slice(0, MAX_BYTES);
+    }
+
+    /** Atomically creates a standby file of generation 0. */
+    static void createFile(Path path) throws IOException {
+        Path temporaryPath = path.resolveSibling(path.getFileName() + ".new");
+        Files.deleteIfExists(temporaryPath);
+        NativeFile.create(temporaryPath).close();
+        Files.write(
+                temporaryPath,
+                ByteBuffer.allocate(HEADER_BYTES)
+                        .putInt(MAGIC)
+                        .putInt(VERSION)
+                        .putLong(0)
+                        .putLong(STANDBY)
+                        .array());
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Checks the header and the committed bytes, and prepares to append after them. */
+    void verifyContents() throws CorruptLogException {
+        if (capacity < HEADER_BYTES || bytes.getInt(0) != MAGIC) {
+            throw new CorruptLogException(path, "the header is missing");
+        }
+        if (bytes.getInt(VERSION_OFFSET) != VERSION) {
+            throw new CorruptLogException(
+                    path,
+                    "it has format version " + bytes.getInt(VERSION_OFFSET) + ", and this node reads version "
+                            + VERSION);
+        }
+        if (isCommitted()) {
+            length = bytes.getInt(COMMIT_OFFSET);
+            if (length < HEADER_BYTES || length > capacity) {
+                throw new CorruptLogException(
+                        path, "the committed length " + length + " is outside the file's " + capacity + " bytes");
+            }
+            computeChecksum();
+            if (bytes.getLong(COMMIT_OFFSET) != getCommitWord()) {
+                throw new CorruptLogException(path, "the checksum of its " + length + " bytes does not match");
+            }
+        }
+    }
+
+    boolean isCommitted() {
+        return bytes.getLong(COMMIT_OFFSET) != STANDBY;
+    }
+
+    long getGeneration() {
+        return bytes.getLong(GENERATION_OFFSET);
+    }
+
+    /** Returns the bytes in use, the header included. */
+    int getLength() {
+        return length;
+    }
+
+    int getCapacity() {
+        return capacity;
+    }
+
+    ByteBuffer getRecords() {
+        return bytes.slice(0, length).position(HEADER_BYTES);
+    }
+
+    /** Allocates pages for the first {@code newCapacity} bytes, so that writes to them cannot raise SIGBUS. */
+    void ensureCapacity(long newCapacity) throws IOException {
+        if (newCapacity > MAX_BYTES) {
+            throw new IOException(path + " would exceed the limit of " + MAX_BYTES + " bytes");
+        }
+        if (newCapacity > capacity) {
+            file.allocateRange(capacity, newCapacity - capacity);
+            capacity = (int) newCapacity;
+        }
+    }
+
+    void shrinkCapacity(int newCapacity) throws IOException {
+        if (newCapacity < capacity) {
+            capacity = newCapacity;
+            file.setLength(newCapacity);
+        }
+    }
+
+    /** Discards all records. */
+    void markStandby() {
+        LONG_VIEW.setVolatile(bytes, COMMIT_OFFSET, STANDBY);
+        length = HEADER_BYTES;
+    }
+
+    /** Discards all records, and notes that the other file has {@code generation}, so that its loss is detected. */
+    void markSuperseded(long generation) {
+        markStandby();
+        LONG_VIEW.setVolatile(bytes, GENERATION_OFFSET, generation);
+    }
+
+    /** Writes {@code record} after the others, without committing it. */
+    void writeRecord(ByteBuffer record) throws IOException {
+        ensureCapacity((long) length + record.remaining());
+        bytes.put(length, record, record.position(), record.remaining());
+        length += record.remaining();
+    }
+
+    /** Writes and commits {@code record} in a committed file. */
+    void appendRecord(ByteBuffer record) throws IOException {
+        writeRecord(record);
+        checksum.update(record);
+        LONG_VIEW.setRelease(bytes, COMMIT_OFFSET, getCommitWord());
+    }
+
+    /** Commits the records that were written to a standby file. */
+    void commitGeneration(long generation) {
+        bytes.putLong(GENERATION_OFFSET, generation);
+        computeChecksum();
+        LONG_VIEW.setVolatile(bytes, COMMIT_OFFSET, getCommitWord());
+    }
+
+    @Override
+    public void close() {
+        mapping.close();
+        file.close();
+    }
+
+    private void computeChecksum() {
+        checksum.reset();
+        checksum.update(bytes.slice(0, COMMIT_OFFSET));
+        checksum.update(getRecords());
+    }
+
+    private long getCommitWord() {
+        return ((long) length << Integer.SIZE) | checksum.getValue();
+    }
+}

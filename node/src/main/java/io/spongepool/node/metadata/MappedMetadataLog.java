@@ -1,0 +1,220 @@
+package io.spongepool.node.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.port.MetadataLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The metadata log in two mapped tmpfs files: appends go to the active one, and compaction fills the standby.
+ *
+ * <p>Live state may grow only while both files have room for twice the log's length and a margin. A record that frees
+ * is shorter than the one that it cancels, and a snapshot is at most twice as long as the log, so neither needs new
+ * space. See journal/metadata-log.md.
+ */
+public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MappedMetadataLog.class);
+
+    /** Room for the records of operations that were admitted before {@link #canGrow} became false. */
+    private static final int MARGIN_BYTES = 256 << 10;
+
+    private static final int MIN_INTERVAL_BYTES = 128 << 10;
+    private static final int PREFERRED_INTERVAL_BYTES = 4 << 20;
+    private static final long GROWTH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private LogFile active;
+    private LogFile standby;
+    private @Nullable RecordEncoder encoder;
+    private GarbageCounter garbage = new GarbageCounter();
+    private long compactionLength;
+    private long growthRetryNanos = System.nanoTime();
+    private boolean growthFailed;
+    private boolean closed;
+
+    private MappedMetadataLog(LogFile active, LogFile standby) {
+        this.active = active;
+        this.standby = standby;
+    }
+
+    /**
+     * Opens or creates the log in the existing {@code memoryDirectory}.
+     *
+     * @throws CorruptLogException if the log is damaged, in which case it is left unchanged
+     */
+    public static MappedMetadataLog open(Path memoryDirectory) throws IOException {
+        List<LogFile> files = new ArrayList<>();
+        try {
+            for (String name : List.of("metadata-0", "metadata-1")) {
+                Path path = memoryDirectory.resolve(name);
+                if (Files.notExists(path)) {
+                    LogFile.createFile(path);
+                }
+                LogFile file = new LogFile(path);
+                files.add(file);
+                file.verifyContents();
+            }
+            // Both are committed after a crash at the end of a compaction.
+            files.sort(Comparator.comparing(LogFile::isCommitted).thenComparingLong(LogFile::getGeneration));
+            LogFile active = files.get(1);
+            if (!active.isCommitted()) {
+                if (active.getGeneration() != 0) {
+                    throw new CorruptLogException(files.get(0).path, "the file with the current records is missing");
+                }
+                active.commitGeneration(0);
+            }
+            for (LogFile file : files) {
+                file.ensureCapacity(getRequiredCapacity(MIN_INTERVAL_BYTES));
+            }
+            return new MappedMetadataLog(active, files.get(0));
+        } catch (IOException e) {
+            files.forEach(LogFile::close);
+            throw e;
+        }
+    }
+
+    @Override
+    public void replay(Consumer<LogRecord> consumer) {
+        checkOpen();
+        try {
+            encoder = new RecordEncoder(new RecordDecoder(active.path, active.getRecords()).decodeRecords(consumer));
+        } catch (CorruptLogException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+        compactionLength = (long) active.getLength() + MIN_INTERVAL_BYTES;
+    }
+
+    @Override
+    public void append(LogRecord record) {
+        checkOpen();
+        ByteBuffer bytes = requireNonNull(encoder, "append before replay").encodeRecord(record);
+        garbage.countRecord(record, bytes.remaining());
+        try {
+            active.appendRecord(bytes);
+        } catch (IOException e) {
+            throw createOverflowException(e);
+        }
+    }
+
+    @Override
+    public boolean canGrow() {
+        return active.getLength() <= getLengthLimit() || reserveSpace((long) active.getLength() + MIN_INTERVAL_BYTES);
+    }
+
+    @Override
+    public boolean needsCompaction() {
+        // The second condition shrinks the files of a node that has become idle.
+        return active.getLength() >= compactionLength
+                || (garbage.getGarbageBytes() > active.getLength() / 2 && getLengthLimit() > 4 * MIN_INTERVAL_BYTES);
+    }
+
+    @Override
+    public void compact(Consumer<Consumer<LogRecord>> snapshot) {
+        checkOpen();
+        LogFile target = standby;
+        RecordEncoder newEncoder = new RecordEncoder(List.of());
+        GarbageCounter newGarbage = new GarbageCounter();
+        target.markStandby();
+        snapshot.accept(record -> {
+            ByteBuffer bytes = newEncoder.encodeRecord(record);
+            newGarbage.countRecord(record, bytes.remaining());
+            try {
+                target.writeRecord(bytes);
+            } catch (IOException e) {
+                throw createOverflowException(e);
+            }
+        });
+        target.commitGeneration(active.getGeneration() + 1);
+        active.markSuperseded(target.getGeneration());
+        standby = active;
+        active = target;
+        encoder = newEncoder;
+        garbage = newGarbage;
+        planNextCompaction();
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            active.close();
+            standby.close();
+        }
+    }
+
+    /** Sizes the files for the appends until the next compaction, which comes sooner if tmpfs lacks the space. */
+    private void planNextCompaction() {
+        long length = active.getLength();
+        long intervalBytes =
+                Math.max(MIN_INTERVAL_BYTES, Math.max(length / 2, Math.min(4 * length, PREFERRED_INTERVAL_BYTES)));
+        long plannedLength = length + intervalBytes + MIN_INTERVAL_BYTES;
+        if (getLengthLimit() < plannedLength) {
+            reserveSpace(plannedLength);
+        } else if (getLengthLimit() > plannedLength * 3 / 2) {
+            shrinkFiles((int) getRequiredCapacity(plannedLength));
+        }
+        long spareBytes = getLengthLimit() - MIN_INTERVAL_BYTES - length;
+        compactionLength = length + Math.max(Math.min(intervalBytes, spareBytes), (length + MARGIN_BYTES) / 16);
+    }
+
+    /** Returns the length up to which live state may grow without more space. */
+    private long getLengthLimit() {
+        return ((long) Math.min(active.getCapacity(), standby.getCapacity()) - MARGIN_BYTES) / 2;
+    }
+
+    private static long getRequiredCapacity(long length) {
+        return 2 * length + MARGIN_BYTES;
+    }
+
+    private boolean reserveSpace(long length) {
+        checkOpen();
+        if (System.nanoTime() - growthRetryNanos < 0) {
+            return false;
+        }
+        int previousCapacity = Math.max(active.getCapacity(), standby.getCapacity());
+        try {
+            standby.ensureCapacity(getRequiredCapacity(length));
+            active.ensureCapacity(getRequiredCapacity(length));
+            growthFailed = false;
+        } catch (IOException e) {
+            if (!growthFailed) {
+                LOG.warn("Cannot reserve more space for the metadata log: {}", e.getMessage());
+            }
+            growthFailed = true;
+            growthRetryNanos = System.nanoTime() + GROWTH_RETRY_NANOS;
+            shrinkFiles(previousCapacity);
+        }
+        return !growthFailed;
+    }
+
+    private void shrinkFiles(int capacity) {
+        try {
+            active.shrinkCapacity(capacity);
+            standby.shrinkCapacity(capacity);
+        } catch (IOException e) {
+            LOG.warn("Cannot shrink the metadata log: {}", e.getMessage());
+        }
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new IllegalStateException("The metadata log is closed");
+        }
+    }
+
+    private static UncheckedIOException createOverflowException(IOException cause) {
+        return new UncheckedIOException("The metadata log exceeded its reserved space: " + cause.getMessage(), cause);
+    }
+}

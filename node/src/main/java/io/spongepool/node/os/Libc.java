@@ -1,0 +1,52 @@
+package io.spongepool.node.os;
+
+import com.sun.jna.Native;
+import com.sun.jna.Platform;
+import java.util.function.LongSupplier;
+
+/** The storage-related functions of the C library on 64-bit Linux. Pointers and {@code size_t} are longs. */
+final class Libc {
+    static {
+        Native.register(Platform.C_LIBRARY_NAME);
+    }
+
+    private static final int EINTR = 4;
+
+    private Libc() {}
+
+    /** Runs {@code call}, again after EINTR, and converts its errno to an exception that names {@code target}. */
+    static long invokeChecked(String functionName, Object target, LongSupplier call) throws ErrnoException {
+        while (true) {
+            long result = call.getAsLong();
+            if (result != -1) {
+                return result;
+            }
+            int errno = Native.getLastError();
+            if (errno != EINTR) {
+                throw new ErrnoException(functionName + " failed for " + target + ": " + strerror(errno), errno);
+            }
+        }
+    }
+
+    static native int open(String path, int flags, int mode);
+
+    static native int close(int descriptor);
+
+    static native int ftruncate(int descriptor, long length);
+
+    static native int fallocate(int descriptor, int mode, long offset, long length);
+
+    static native long pread(int descriptor, long buffer, long length, long offset);
+
+    static native long pwritev(int descriptor, long[] vectors, int vectorCount, long offset);
+
+    static native long mmap(long address, long length, int protection, int flags, int descriptor, long offset);
+
+    static native int munmap(long address, long length);
+
+    static native int madvise(long address, long length, int advice);
+
+    static native int getpagesize();
+
+    private static native String strerror(int errno);
+}

@@ -1,0 +1,76 @@
+package io.spongepool.node.os;
+
+import com.sun.jna.Pointer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+
+/** A writable mapping outside the JVM's memory limits. Access to it after {@link #close} crashes the process. */
+public final class MemoryMapping implements AutoCloseable {
+    public static final int PAGE_BYTES = Libc.getpagesize();
+    public static final int HUGE_PAGE_BYTES = 2 << 20;
+
+    private static final int PROT_READ_WRITE = 0x3;
+    private static final int MAP_SHARED = 0x1;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+
+    /** The arguments of {@code madvise}. */
+    public enum Advice {
+        DONTNEED(4),
+        FREE(8),
+        REMOVE(9),
+        HUGEPAGE(14),
+        NOHUGEPAGE(15),
+        DONTDUMP(16);
+
+        private final int value;
+
+        Advice(int value) {
+            this.value = value;
+        }
+    }
+
+    private final long mappedAddress;
+    private final long mappedLength;
+    private final long address;
+    private final ByteBuffer buffer;
+
+    private MemoryMapping(Object name, int length, int alignment, int flags, int descriptor) throws IOException {
+        long paddedLength = (long) length + alignment - 1;
+        mappedLength = paddedLength;
+        mappedAddress = Libc.invokeChecked(
+                "mmap", name, () -> Libc.mmap(0, paddedLength, PROT_READ_WRITE, flags, descriptor, 0));
+        address = (mappedAddress + alignment - 1) & -alignment;
+        buffer = new Pointer(address).getByteBuffer(0, length);
+    }
+
+    /** Maps private memory that starts at a huge page boundary. */
+    public static MemoryMapping mapAnonymous(int length) throws IOException {
+        return new MemoryMapping("anonymous memory", length, HUGE_PAGE_BYTES, MAP_PRIVATE_ANONYMOUS, -1);
+    }
+
+    /** Maps the first {@code length} bytes of {@code file}, which may be shorter now and may be closed afterwards. */
+    public static MemoryMapping mapFile(NativeFile file, int length) throws IOException {
+        return new MemoryMapping(file.path, length, 1, MAP_SHARED, file.descriptor);
+    }
+
+    /** Returns a new big-endian view of a range. Thread-safe. */
+    public ByteBuffer slice(int offset, int length) {
+        return buffer.slice(offset, length);
+    }
+
+    /** Applies {@code advice} to the whole pages inside a range, and returns whether the kernel accepted it. */
+    public boolean adviseRange(int offset, int length, Advice advice) {
+        Objects.checkFromIndexSize(offset, length, buffer.capacity());
+        // The kernel rounds a length up, which with 64 KiB pages would discard adjacent slots.
+        int startOffset = (offset + PAGE_BYTES - 1) & -PAGE_BYTES;
+        int endOffset = (offset + length) & -PAGE_BYTES;
+        return startOffset >= endOffset
+                || Libc.madvise(address + startOffset, endOffset - startOffset, advice.value) == 0;
+    }
+
+    @Override
+    public void close() {
+        Libc.munmap(mappedAddress, mappedLength);
+    }
+}

@@ -1,0 +1,110 @@
+package io.spongepool.node.os;
+
+import com.sun.jna.Native;
+import com.sun.jna.Platform;
+import com.sun.jna.Pointer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A file descriptor with the operations that {@code FileChannel} lacks. An interrupt does not close it. */
+public final class NativeFile implements AutoCloseable {
+    /** The alignment of buffers, offsets and lengths in direct I/O. */
+    public static final int BLOCK_BYTES = 4096;
+
+    private static final int O_RDWR = 0x2;
+    private static final int O_CREAT = 0x40;
+    private static final int O_EXCL = 0x80;
+    private static final int O_DIRECT = Platform.isARM() ? 0x10000 : 0x4000;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int OWNER_READ_WRITE = 0x180;
+    private static final int FALLOC_FL_KEEP_SIZE = 1;
+    private static final int FALLOC_FL_PUNCH_HOLE = 2;
+
+    final Path path;
+    final int descriptor;
+
+    private NativeFile(Path path, int flags) throws IOException {
+        this.path = path;
+        this.descriptor = (int) Libc.invokeChecked(
+                "open", path, () -> Libc.open(path.toString(), flags | O_RDWR | O_CLOEXEC, OWNER_READ_WRITE));
+    }
+
+    /** Creates a file that only this user can access. It must not exist. */
+    public static NativeFile create(Path path) throws IOException {
+        return new NativeFile(path, O_CREAT | O_EXCL);
+    }
+
+    public static NativeFile open(Path path) throws IOException {
+        return new NativeFile(path, 0);
+    }
+
+    /** Opens an existing file for I/O that bypasses the page cache. */
+    public static NativeFile openDirect(Path path) throws IOException {
+        return new NativeFile(path, O_DIRECT);
+    }
+
+    public void setLength(long length) throws IOException {
+        Libc.invokeChecked("ftruncate", path, () -> Libc.ftruncate(descriptor, length));
+    }
+
+    /** Reserves space for a range, and extends the file to include it. */
+    public void allocateRange(long offset, long length) throws IOException {
+        Libc.invokeChecked("fallocate", path, () -> Libc.fallocate(descriptor, 0, offset, length));
+    }
+
+    /** Returns the space of a range to the file system. The range then reads as zeros. */
+    public void punchHole(long offset, long length) throws IOException {
+        Libc.invokeChecked(
+                "fallocate(PUNCH_HOLE)",
+                path,
+                () -> Libc.fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length));
+    }
+
+    /** Fills the remaining bytes of the direct buffer {@code target} from {@code offset}. */
+    public void readFully(ByteBuffer target, long offset) throws IOException {
+        long origin = offset - target.position();
+        while (target.hasRemaining()) {
+            long count = Libc.invokeChecked(
+                    "pread",
+                    path,
+                    () -> Libc.pread(descriptor, getAddress(target), target.remaining(), origin + target.position()));
+            if (count == 0) {
+                throw new IOException(path + " ends before offset " + (origin + target.limit()));
+            }
+            target.position(target.position() + (int) count);
+        }
+    }
+
+    /** Writes the remaining bytes of up to 1,024 direct buffers consecutively at {@code offset}. */
+    public void writeFully(List<ByteBuffer> sources, long offset) throws IOException {
+        long[] vectors = new long[2 * sources.size()];
+        long endOffset =
+                offset + sources.stream().mapToLong(ByteBuffer::remaining).sum();
+        for (long nextOffset = offset; nextOffset < endOffset; ) {
+            for (int index = 0; index < sources.size(); index++) {
+                vectors[2 * index] = getAddress(sources.get(index));
+                vectors[2 * index + 1] = sources.get(index).remaining();
+            }
+            long writeOffset = nextOffset;
+            long count = Libc.invokeChecked(
+                    "pwritev", path, () -> Libc.pwritev(descriptor, vectors, sources.size(), writeOffset));
+            nextOffset += count;
+            for (ByteBuffer source : sources) {
+                int consumedBytes = (int) Math.min(count, source.remaining());
+                source.position(source.position() + consumedBytes);
+                count -= consumedBytes;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        Libc.close(descriptor);
+    }
+
+    private static long getAddress(ByteBuffer buffer) {
+        return Pointer.nativeValue(Native.getDirectBufferPointer(buffer)) + buffer.position();
+    }
+}

@@ -1,0 +1,157 @@
+package io.spongepool.node.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.port.ChunkStore;
+import io.spongepool.core.port.MemoryStore;
+import io.spongepool.node.buffer.BufferPayload;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Slots in mapped memory. A read is a view that pins its slot, and may be released on any thread. */
+public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
+    /** Unused memory is released after one to two intervals. */
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(8);
+
+    private final SegmentTable segments;
+    private final SlotAllocator allocator;
+    private final PinTable pins;
+    private final Executor workers;
+    private final Executor core;
+    private final AtomicInteger pendingWriteCount = new AtomicInteger();
+
+    MappedMemoryStore(SegmentSource source, Duration idleInterval, Executor workers, Executor core) throws IOException {
+        this.segments = new SegmentTable(source);
+        this.allocator = new SlotAllocator(segments, idleInterval);
+        this.pins = new PinTable(allocator::freeSlot);
+        this.workers = workers;
+        this.core = core;
+    }
+
+    /** Opens the store in the tmpfs directory {@code memoryDirectory}, whose contents outlive the process. */
+    public static MappedMemoryStore openLocal(Path memoryDirectory, Executor workers, Executor core)
+            throws IOException {
+        return new MappedMemoryStore(new TmpfsSegmentSource(memoryDirectory), IDLE_INTERVAL, workers, core);
+    }
+
+    /** Opens a store in anonymous memory, which the kernel frees when the process ends. */
+    public static MappedMemoryStore openLent(Executor workers, Executor core) throws IOException {
+        return new MappedMemoryStore(index -> new AnonymousSegment(), IDLE_INTERVAL, workers, core);
+    }
+
+    @Override
+    public void write(Payload data, int capacity, Callback<Long> callback) {
+        if (!isValidCapacity(capacity) || data.length() > capacity) {
+            throw new IllegalArgumentException("Invalid capacity " + capacity + " for " + data.length() + " bytes");
+        }
+        long spareAddress = data.length() <= PayloadWorkers.MAX_INLINE_BYTES
+                ? allocator.allocateSpareSlot(capacity)
+                : BuddySet.NONE;
+        if (spareAddress != BuddySet.NONE) {
+            copyAndRelease(data, spareAddress);
+            core.execute(() -> callback.onSuccess(spareAddress));
+            return;
+        }
+        pendingWriteCount.incrementAndGet();
+        workers.execute(() -> {
+            Runnable completion;
+            try {
+                long address = allocator.allocateSlot(capacity);
+                copyAndRelease(data, address);
+                completion = () -> callback.onSuccess(address);
+            } catch (IOException e) {
+                data.release();
+                completion = () -> callback.onFailure(new Failure(
+                        Failure.Kind.NO_SPACE, "Cannot allocate " + capacity + " bytes of memory: " + e.getMessage()));
+            }
+            pendingWriteCount.decrementAndGet();
+            core.execute(completion);
+        });
+    }
+
+    @Override
+    public void append(long address, int offset, Payload data, Runnable onComplete) {
+        pins.pinSlot(address);
+        PayloadWorkers.runTask(workers, data.length(), () -> {
+            copyAndRelease(data, address + offset);
+            pins.unpinSlot(address);
+            core.execute(onComplete);
+        });
+    }
+
+    @Override
+    public void read(long address, int offset, int length, Callback<Payload> callback) {
+        Payload view = new BufferPayload(
+                new SlotView(address, segments.slice(address, offset + length).position(offset)));
+        pins.pinSlot(address);
+        core.execute(() -> callback.onSuccess(view));
+    }
+
+    @Override
+    public void free(long address, int capacity) {
+        pins.freeSlot(address, capacity);
+    }
+
+    @Override
+    public boolean restore(long address, int capacity) {
+        return isValidCapacity(capacity) && allocator.restoreSlot(address, capacity);
+    }
+
+    @Override
+    public void finishRestore() {
+        allocator.finishRestore();
+    }
+
+    @Override
+    public void setResidentLimit(long bytes) {
+        allocator.setResidentLimit(bytes);
+    }
+
+    /** Thread-safe. */
+    @Override
+    public long getResidentBytes() {
+        return allocator.getResidentBytes();
+    }
+
+    /** Keeps the files. Memory that a payload or a worker still uses stays mapped until the process ends. */
+    @Override
+    public void close() {
+        if (allocator.stopBackgroundTasks() && pendingWriteCount.get() == 0 && pins.isEmpty()) {
+            segments.unmapSegments();
+        }
+    }
+
+    private void copyAndRelease(Payload data, long address) {
+        ByteBuf source = BufferPayload.unwrap(data);
+        source.getBytes(source.readerIndex(), segments.slice(address, data.length()));
+        data.release();
+    }
+
+    private static boolean isValidCapacity(int capacity) {
+        return capacity <= CoreSettings.MAX_CHUNK_BYTES && capacity == ChunkStore.getSlotBytes(capacity);
+    }
+
+    private final class SlotView extends UnpooledDirectByteBuf {
+        private final long address;
+
+        SlotView(long address, ByteBuffer range) {
+            super(UnpooledByteBufAllocator.DEFAULT, range, range.remaining());
+            this.address = address;
+        }
+
+        @Override
+        protected void deallocate() {
+            super.deallocate();
+            pins.unpinSlot(address);
+        }
+    }
+}

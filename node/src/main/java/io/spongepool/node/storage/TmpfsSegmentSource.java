@@ -1,0 +1,98 @@
+package io.spongepool.node.storage;
+
+import io.spongepool.node.os.MemoryMapping;
+import io.spongepool.node.os.NativeFile;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Segments in sparse tmpfs files, which outlive the process. */
+final class TmpfsSegmentSource implements SegmentSource {
+    private static final String FILE_PREFIX = "segment-";
+    private static final Path ZERO_DEVICE = Path.of("/dev/zero");
+    private static final long MAX_RESERVE_BYTES = 64 << 20;
+
+    private final Path directory;
+    private final FileStore fileStore;
+
+    /** The space that is left for the growth of the metadata log. */
+    private final long reserveBytes;
+
+    TmpfsSegmentSource(Path directory) throws IOException {
+        Directories.createPrivateDirectory(directory);
+        this.directory = directory;
+        this.fileStore = Files.getFileStore(directory);
+        this.reserveBytes = Math.min(MAX_RESERVE_BYTES, fileStore.getTotalSpace() / 16);
+    }
+
+    @Override
+    public Segment createSegment(long index) throws IOException {
+        deleteSegment(index);
+        try (NativeFile file = NativeFile.create(getPath(index))) {
+            file.setLength(SEGMENT_BYTES);
+            return new FileSegment(file);
+        }
+    }
+
+    @Override
+    public Map<Long, Segment> openExistingSegments() throws IOException {
+        Map<Long, Segment> segments = new HashMap<>();
+        for (long index : Directories.listFileNumbers(directory, FILE_PREFIX)) {
+            if (index <= Integer.MAX_VALUE && Files.size(getPath(index)) == SEGMENT_BYTES) {
+                try (NativeFile file = NativeFile.open(getPath(index))) {
+                    segments.put(index, new FileSegment(file));
+                }
+            } else {
+                deleteSegment(index);
+            }
+        }
+        return segments;
+    }
+
+    @Override
+    public void deleteSegment(long index) throws IOException {
+        Files.deleteIfExists(getPath(index));
+    }
+
+    private Path getPath(long index) {
+        return directory.resolve(FILE_PREFIX + index);
+    }
+
+    private final class FileSegment implements Segment {
+        private final MemoryMapping mapping;
+
+        FileSegment(NativeFile file) throws IOException {
+            mapping = MemoryMapping.mapFile(file, SEGMENT_BYTES);
+        }
+
+        @Override
+        public MemoryMapping getMapping() {
+            return mapping;
+        }
+
+        /**
+         * Lets the kernel touch the pages, so that a full tmpfs causes EFAULT and not SIGBUS. fallocate would serialize
+         * threads on the inode lock, and MADV_POPULATE_WRITE needs Linux 5.14.
+         */
+        @Override
+        public void populateRange(int offset, int length) throws IOException {
+            // A tmpfs without a size limit reports 0 total bytes.
+            if (reserveBytes > 0 && fileStore.getUsableSpace() - length < reserveBytes) {
+                throw new IOException("the file system of " + directory + " is full");
+            }
+            try (NativeFile zeros = NativeFile.open(ZERO_DEVICE)) {
+                zeros.readFully(mapping.slice(offset, length), 0);
+            } catch (IOException e) {
+                throw new IOException("the file system of " + directory + " supplied no pages: " + e.getMessage(), e);
+            }
+        }
+
+        @Override
+        public void releaseRange(int offset, int length) {
+            mapping.adviseRange(offset, length, MemoryMapping.Advice.REMOVE);
+        }
+    }
+}
