@@ -1,0 +1,193 @@
+package io.spongepool.node.peer;
+
+import static io.spongepool.node.peer.TestMessages.consumePayload;
+import static io.spongepool.node.peer.TestMessages.createPut;
+import static io.spongepool.node.peer.TestMessages.encodeStream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.HolderState;
+import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.buffer.NodeAllocator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FrameCodecTest {
+    private static final NodeAllocator ALLOCATOR = new NodeAllocator();
+
+    @AfterEach
+    void checkForLeaks() {
+        assertThat(ALLOCATOR.hasLiveBuffers()).isFalse();
+    }
+
+    @AfterAll
+    static void closeAllocator() {
+        ALLOCATOR.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 7, 11, 1000, 100_000})
+    void decodesEveryTypeFromSplitReads(int readBytes) {
+        List<PeerMessage> expected = TestMessages.createAllTypes(ALLOCATOR);
+        List<PeerMessage> actual = new ArrayList<>();
+        decodeStream(encodeStream(encodeAllTypes().toArray(Frame[]::new)), readBytes, actual::add);
+        assertThat(actual)
+                .usingRecursiveComparison()
+                .withEqualsForType(
+                        (left, right) -> BufferPayload.unwrap(left).equals(BufferPayload.unwrap(right)),
+                        BufferPayload.class)
+                .isEqualTo(expected);
+        assertThat(actual.stream().<Class<?>>map(Object::getClass))
+                .containsExactlyInAnyOrderElementsOf(Stream.of(PeerMessage.class, PeerMessage.Reply.class)
+                        .flatMap(type -> Stream.of(type.getPermittedSubclasses()))
+                        .filter(Class::isRecord)
+                        .toList());
+        expected.forEach(PeerMessage::release);
+        actual.forEach(PeerMessage::release);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1448, 16_384, 70_001, 8 << 20})
+    void decodesLargestPayloadWithAndWithoutCompression(int readBytes) {
+        byte[] content = TestMessages.createTextRows(CoreSettings.MAX_CHUNK_BYTES);
+        Frame frame = Frame.encodeMessage(createPut(ALLOCATOR, content));
+        List<byte[]> actual = new ArrayList<>();
+        decodeStream(
+                encodeStream(Lz4Codec.compressFrame(frame, ALLOCATOR), frame),
+                readBytes,
+                message -> actual.add(consumePayload(message)));
+        assertThat(actual).containsExactly(content, content);
+    }
+
+    @Test
+    void keepsVersionOneEncoding() {
+        assertThat(ByteBufUtil.hexDump(encodeStream(Frame.encodeMessage(new PeerMessage.Probe(9)))))
+                .startsWith("53504e500001000100")
+                .endsWith("080000080000000000000000000000000009");
+        assertThat(Arrays.deepToString(new Object[] {
+                    PeerMessage.PutTarget.values(),
+                    PeerMessage.PutResult.values(),
+                    PeerMessage.GetError.values(),
+                    HolderState.values()
+                }))
+                .isEqualTo("[[MEMORY, MEMORY_OWNER_BACKED, DISK], "
+                        + "[STORED_IN_MEMORY, STORED_OWNER_BACKED, STORED_ON_DISK, BUSY, FULL], "
+                        + "[MISSING, RETRY], [ACTIVE, RECLAIMING, DRAINING, DRAINED]]");
+    }
+
+    @Test
+    void rejectsMalformedFrames() {
+        assertRejected("truncated", createZeroFrame(FrameType.PROBE, 7, 0, 0));
+        assertRejected("1 trailing bytes", createZeroFrame(FrameType.PUT, 34, 100, 0));
+        assertRejected("Payload length 1 ", createZeroFrame(FrameType.PROBE, 8, 1, 0));
+        assertRejected("Payload length 4194305", createZeroFrame(FrameType.PUT, 33, (4 << 20) + 1, 0));
+        assertRejected("Body length", createZeroFrame(FrameType.REPORT, Frame.MAX_BODY_BYTES + 1, 0, 0));
+        assertRejected("Uncompressed length", createZeroFrame(FrameType.PUT, 33, 1, 5 << 20));
+        assertRejected("LZ4", createZeroFrame(FrameType.PUT, 33, 50, 1000));
+        assertRejected("Unexpected HELLO", Frame.encodeHello(TestMessages.NODE));
+        assertRejected("Unexpected PROBE", Frame.encodeGoodbye(), createZeroFrame(FrameType.PROBE, 8, 0, 0));
+        assertRejected("Get offset -1", Frame.encodeMessage(new PeerMessage.Get(1, 2, 3, -1, 5)));
+        assertRejected(
+                "List length 32769", Frame.encodeMessage(new PeerMessage.Evict(1, Collections.nCopies(32_769, 1L))));
+    }
+
+    @Test
+    void releasesBuffersOfMutatedStreams() {
+        Random random = new Random(1);
+        createSeedStreams().forEach(seed -> {
+            for (int iteration = 0; iteration < 300; iteration++) {
+                byte[] stream = seed.clone();
+                stream[random.nextInt(stream.length)] = (byte) random.nextInt();
+                fuzzDecoder(stream);
+            }
+        });
+    }
+
+    @MethodSource("createSeedStreams")
+    @FuzzTest(maxDuration = "45s")
+    void fuzzDecoder(byte[] stream) {
+        if (stream == null) {
+            return;
+        }
+        try {
+            decodeStream(stream, 1 + stream.length % 97, PeerMessage::release);
+        } catch (CorruptedFrameException e) {
+            assertThat(e.getMessage()).isNotBlank();
+        }
+        checkForLeaks();
+    }
+
+    static List<byte[]> createSeedStreams() {
+        Frame text = Frame.encodeMessage(createPut(ALLOCATOR, TestMessages.createTextRows(500)));
+        return Stream.concat(encodeAllTypes(), Stream.of(Lz4Codec.compressFrame(text, ALLOCATOR), text))
+                .map(TestMessages::encodeStream)
+                .toList();
+    }
+
+    private static Stream<Frame> encodeAllTypes() {
+        return TestMessages.createAllTypes(ALLOCATOR).stream().map(Frame::encodeMessage);
+    }
+
+    private static Frame createZeroFrame(FrameType type, int bodyBytes, int payloadBytes, int uncompressedBytes) {
+        return new Frame(
+                type,
+                Unpooled.buffer().writeZero(bodyBytes),
+                Unpooled.buffer().writeZero(payloadBytes),
+                uncompressedBytes);
+    }
+
+    private static void assertRejected(String expectedMessage, Frame... frames) {
+        byte[] stream = encodeStream(frames);
+        assertThatThrownBy(() -> decodeStream(stream, 13, PeerMessage::release))
+                .isInstanceOf(CorruptedFrameException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private static void decodeStream(byte[] stream, int readBytes, Consumer<PeerMessage> consumer) {
+        FrameDecoder decoder = new FrameDecoder(ALLOCATOR, new FrameDecoder.Listener() {
+            @Override
+            public void onHello(NodeInfo peer, int version) {
+                assertThat(version).isEqualTo(1);
+            }
+
+            @Override
+            public void onMessage(PeerMessage message) {
+                consumer.accept(message);
+            }
+
+            @Override
+            public void onGoodbye() {}
+        });
+        try {
+            for (int offset = 0; offset < stream.length; offset += readBytes) {
+                ByteBuf input = ALLOCATOR.directBuffer(readBytes);
+                try {
+                    decoder.decodeBytes(input.writeBytes(stream, offset, Math.min(readBytes, stream.length - offset)));
+                } finally {
+                    input.release();
+                }
+            }
+        } finally {
+            decoder.release();
+        }
+    }
+}

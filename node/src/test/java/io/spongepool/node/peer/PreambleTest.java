@@ -1,0 +1,26 @@
+package io.spongepool.node.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.api.Test;
+
+class PreambleTest {
+    @Test
+    void selectsHighestCommonVersion() {
+        assertThat(negotiateWith(1, 5)).isEqualTo(1);
+    }
+
+    @Test
+    void namesBothRangesOnMismatch() {
+        assertThatThrownBy(() -> negotiateWith(2, 3)).hasMessageContaining("versions 2 to 3 and this node 1 to 1");
+    }
+
+    private static int negotiateWith(int minVersion, int maxVersion) {
+        ByteBuf preamble = Unpooled.buffer();
+        Preamble.writeTo(preamble);
+        return Preamble.negotiateVersion(preamble.setShort(4, minVersion).setShort(6, maxVersion));
+    }
+}

@@ -1,0 +1,115 @@
+package io.spongepool.node.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.Member;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.HolderState;
+import io.spongepool.core.status.NodeSummary;
+import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.protocol.TierBytes;
+import java.util.List;
+import java.util.Random;
+
+/** Sample messages and byte streams. */
+final class TestMessages {
+    static final NodeInfo NODE = new NodeInfo("mock-peer", "machine-é", "/rack-1");
+    static final Load LOAD = new Load(-1, 2, 3, 4, 5, 6, 7);
+
+    private TestMessages() {}
+
+    static List<PeerMessage> createAllTypes(ByteBufAllocator allocator) {
+        NodeSummary summary = new NodeSummary(
+                NODE,
+                LOAD,
+                HolderState.DRAINING,
+                1,
+                2,
+                new TierBytes(3, 4, 5, 6),
+                new TierBytes(7, 8, 9, 10),
+                11,
+                12,
+                "任务",
+                13);
+        return List.of(
+                createPut(allocator, createRandomBytes(3000, 1)),
+                new PeerMessage.PutReply(1, LOAD, PeerMessage.PutResult.BUSY),
+                new PeerMessage.Get(1, 2, 3, 4, 5),
+                new PeerMessage.GetReply(1, LOAD, createPayload(allocator, createRandomBytes(10, 2))),
+                new PeerMessage.GetFailure(1, LOAD, PeerMessage.GetError.RETRY),
+                new PeerMessage.Delete(1, 2, List.of(3L, Long.MAX_VALUE)),
+                new PeerMessage.Probe(1),
+                new PeerMessage.LoadReply(1, LOAD),
+                new PeerMessage.Renew(1, 2, 3, 4, 5, 6),
+                new PeerMessage.Inventory(1, LOAD, 2, List.of()),
+                new PeerMessage.Evict(1, List.of(2L)),
+                new PeerMessage.Report(summary),
+                new PeerMessage.SampleRequest(1, 2),
+                new PeerMessage.SampleReply(1, LOAD, 2, List.of(new Member(NODE, LOAD))),
+                new PeerMessage.SummaryRequest(1),
+                new PeerMessage.SummaryReply(1, LOAD, List.of(summary, summary)));
+    }
+
+    static PeerMessage createPut(ByteBufAllocator allocator, byte[] content) {
+        return createPut(createPayload(allocator, content));
+    }
+
+    static PeerMessage createPut(Payload payload) {
+        return new PeerMessage.Put(1, 2, 3, PeerMessage.PutTarget.DISK, 4, 5, payload);
+    }
+
+    static Payload createPayload(ByteBufAllocator allocator, byte[] content) {
+        return new BufferPayload(allocator.directBuffer(content.length).writeBytes(content));
+    }
+
+    /** Releases {@code message} and returns its payload's bytes. */
+    static byte[] consumePayload(PeerMessage message) {
+        Frame frame = Frame.encodeMessage(message);
+        byte[] content = ByteBufUtil.getBytes(frame.payload());
+        frame.release();
+        return content;
+    }
+
+    static byte[] createRandomBytes(int length, long seed) {
+        byte[] content = new byte[length];
+        new Random(seed).nextBytes(content);
+        return content;
+    }
+
+    static byte[] createTextRows(int length) {
+        Random random = new Random(length);
+        StringBuilder rows = new StringBuilder();
+        while (rows.length() < length) {
+            rows.append("store-")
+                    .append(random.nextInt(50))
+                    .append(",product-")
+                    .append(random.nextInt(100_000))
+                    .append(",2026-11-")
+                    .append(random.nextInt(30))
+                    .append(",DELIVERED,")
+                    .append(random.nextInt(9999))
+                    .append('\n');
+        }
+        return rows.substring(0, length).getBytes(UTF_8);
+    }
+
+    /** Releases {@code frames} and returns their encoding after a preamble and a hello. */
+    static byte[] encodeStream(Frame... frames) {
+        ByteBuf output = Unpooled.buffer();
+        Preamble.writeTo(output);
+        Frame.encodeHello(NODE).writeHeaderAndBody(output);
+        for (Frame frame : frames) {
+            frame.writeHeaderAndBody(output);
+            output.writeBytes(frame.payload());
+            frame.release();
+        }
+        return ByteBufUtil.getBytes(output);
+    }
+}
