@@ -15,8 +15,13 @@ final class AlignedBuffers {
 
     /** Allocates a buffer of {@code length} readable, uninitialized bytes that starts at a block boundary. */
     static ByteBuf allocateBuffer(ByteBufAllocator allocator, int length) {
-        ByteBuf buffer = allocator.directBuffer(length + NativeFile.BLOCK_BYTES);
-        return buffer.slice(NativeFile.BLOCK_BYTES - getMisalignment(buffer.nioBuffer(0, length)), length);
+        ByteBuf exact = allocator.directBuffer(length).writerIndex(length);
+        if (length == 0 || isAligned(exact)) {
+            return exact;
+        }
+        exact.release();
+        ByteBuf padded = allocator.directBuffer(length + NativeFile.BLOCK_BYTES);
+        return padded.slice(NativeFile.BLOCK_BYTES - getMisalignment(padded.nioBuffer(0, length)), length);
     }
 
     /** Returns whether direct I/O can write the readable bytes of {@code buffer} without a copy. */

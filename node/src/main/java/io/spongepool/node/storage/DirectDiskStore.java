@@ -29,7 +29,7 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
     private final Map<DiskDirectory, DiskVolume> volumesByDirectory = new LinkedHashMap<>();
     private final PinTable pins = new PinTable(this::deallocateSlot);
     private final List<DiskVolume> volumes;
-    private final DiskWriteQueue writeQueue;
+    final DiskWriteQueue writeQueue;
     private final ByteBufAllocator allocator;
     private final Executor core;
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Segments in sparse tmpfs files, which outlive the process. */
 final class TmpfsSegmentSource implements SegmentSource {
@@ -17,6 +18,7 @@ final class TmpfsSegmentSource implements SegmentSource {
 
     private final Path directory;
     private final FileStore fileStore;
+    private final AtomicLong populatingBytes = new AtomicLong();
 
     /** The space that is left for the growth of the metadata log. */
     private final long reserveBytes;
@@ -79,10 +81,19 @@ final class TmpfsSegmentSource implements SegmentSource {
          */
         @Override
         public void populateRange(int offset, int length) throws IOException {
-            // A tmpfs without a size limit reports 0 total bytes.
-            if (reserveBytes > 0 && fileStore.getUsableSpace() - length < reserveBytes) {
-                throw new IOException("the file system of " + directory + " is full");
+            long requestedBytes = populatingBytes.addAndGet(length);
+            try {
+                // A tmpfs without a size limit reports 0 total bytes.
+                if (reserveBytes > 0 && fileStore.getUsableSpace() - requestedBytes < reserveBytes) {
+                    throw new IOException("the file system of " + directory + " is full");
+                }
+                fillWithZeros(offset, length);
+            } finally {
+                populatingBytes.addAndGet(-length);
             }
+        }
+
+        private void fillWithZeros(int offset, int length) throws IOException {
             try (NativeFile zeros = NativeFile.open(ZERO_DEVICE)) {
                 zeros.readFully(mapping.slice(offset, length), 0);
             } catch (IOException e) {

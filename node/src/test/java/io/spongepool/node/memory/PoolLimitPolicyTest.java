@@ -1,0 +1,72 @@
+package io.spongepool.node.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PoolLimitPolicyTest {
+    private static final long GIB = 1 << 30;
+
+    /** The machine has 64 GiB, so the headroom is 8 GiB. */
+    private final PoolLimitPolicy policy =
+            new PoolLimitPolicy(new PoolSettings(40 * GIB, PoolSettings.AUTOMATIC_HEADROOM, GIB));
+
+    @ParameterizedTest
+    @CsvSource({"60, 0, 40", "30, 0, 21", "20, 10, 21", "2, 10, 3", "2, 0, 0"})
+    void leavesHeadroomAndStagingWithinCap(long availableGib, long residentGib, long expectedGib) {
+        assertThat(updateLimit(availableGib, residentGib, 0)).isEqualTo(expectedGib);
+    }
+
+    @Test
+    void followsTightestDomainWithItsOwnHeadroom() {
+        List<MemoryDomain> domains = List.of(new MemoryDomain(64 * GIB, 60 * GIB), new MemoryDomain(8 * GIB, 6 * GIB));
+
+        assertThat(policy.updateLimit(domains, 0, 0)).isEqualTo(4 * GIB);
+        assertThat(new PoolLimitPolicy(new PoolSettings(Long.MAX_VALUE, 3 * GIB, 0)).updateLimit(domains, 0, 0))
+                .isEqualTo(3 * GIB);
+    }
+
+    @Test
+    void fallsAtOnceAndRisesOnlyToSustainedLevel() {
+        assertThat(updateLimit(30, 0, 0)).isEqualTo(21);
+        assertThat(updateLimit(10, 0, 1)).isEqualTo(1);
+        assertThat(updateLimit(30, 0, 2)).isEqualTo(1);
+        assertThat(updateLimit(20, 0, 4)).isEqualTo(1);
+        assertThat(updateLimit(30, 0, 7)).isEqualTo(11);
+    }
+
+    @Test
+    void subtractsReservationsUntilTheyEnd() {
+        policy.addReservation("first", 4 * GIB, 0);
+        policy.addReservation("first", 4 * GIB, 0);
+        policy.addReservation("second", 2 * GIB, 0);
+        assertThat(updateLimit(30, 0, 0)).isEqualTo(15);
+
+        policy.removeReservation("second");
+        updateLimit(30, 0, 1);
+        assertThat(updateLimit(30, 0, 29)).isEqualTo(17);
+
+        updateLimit(30, 0, 30);
+        assertThat(updateLimit(30, 0, 35)).isEqualTo(21);
+    }
+
+    @Test
+    void doesNotOverflowOnHugeReservations() {
+        IntStream.range(0, 100_000).forEach(index -> policy.addReservation("container_" + index, Long.MAX_VALUE, 0));
+
+        assertThat(updateLimit(60, 0, 0)).isZero();
+    }
+
+    private long updateLimit(long availableGib, long residentGib, long seconds) {
+        return policy.updateLimit(
+                        List.of(new MemoryDomain(64 * GIB, availableGib * GIB)),
+                        residentGib * GIB,
+                        TimeUnit.SECONDS.toNanos(seconds))
+                / GIB;
+    }
+}

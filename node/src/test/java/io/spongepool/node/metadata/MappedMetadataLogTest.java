@@ -1,0 +1,235 @@
+package io.spongepool.node.metadata;
+
+import static io.spongepool.node.metadata.SampleRecords.ALL_TYPES;
+import static io.spongepool.node.metadata.SampleRecords.createCopyStored;
+import static io.spongepool.node.metadata.SampleRecords.readLog;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.node.os.TestMount;
+import io.spongepool.node.os.TestProcesses;
+import io.spongepool.node.os.TmpfsDirectoryFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MappedMetadataLogTest {
+    private static final List<String> FILE_NAMES = List.of("metadata-0", "metadata-1");
+    private static final int CRASH_WINDOW_RECORD_COUNT = 3000;
+
+    @TempDir(factory = TmpfsDirectoryFactory.class)
+    Path directory;
+
+    /** Appends consecutive records to the log in {@code arguments[0]}, and compacts often, for up to a minute. */
+    public static void main(String[] arguments) throws IOException {
+        MappedMetadataLog log = openLog(Path.of(arguments[0]));
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        for (long sequence = 0; System.nanoTime() < deadlineNanos; sequence++) {
+            log.append(createCopyStored(sequence));
+            if (sequence > 0 && sequence % CRASH_WINDOW_RECORD_COUNT == 0) {
+                System.out.println(sequence);
+                compactToRange(log, sequence - CRASH_WINDOW_RECORD_COUNT, sequence + 1);
+            }
+        }
+    }
+
+    @Test
+    void opensVersion1Fixture() throws IOException {
+        for (String name : FILE_NAMES) {
+            Files.write(directory.resolve(name), SampleRecords.readFixture(name));
+        }
+
+        assertThat(readLog(directory)).isEqualTo(ALL_TYPES);
+    }
+
+    @Test
+    void replaysRecordsAcrossRestartsAndCompactions() throws IOException {
+        List<LogRecord> expected = new ArrayList<>();
+        for (int round = 0; round < 6; round++) {
+            try (MappedMetadataLog log = openLog(directory)) {
+                if (round % 2 == 1) {
+                    Collections.reverse(expected);
+                    log.compact(expected::forEach);
+                }
+                ALL_TYPES.forEach(log::append);
+                expected.addAll(ALL_TYPES);
+            }
+            assertThat(readLog(directory)).isEqualTo(expected);
+        }
+        assertThat(Files.getPosixFilePermissions(directory.resolve("metadata-0")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 50, 100})
+    void keepsEveryAppendedRecordWhenProcessIsKilled(int compactionCount) throws IOException {
+        Process process = TestProcesses.startJava(MappedMetadataLogTest.class, directory.toString());
+        long confirmedSequence;
+        try {
+            confirmedSequence = process.inputReader()
+                    .lines()
+                    .filter(line -> line.matches("\\d+"))
+                    .skip(compactionCount)
+                    .mapToLong(Long::parseLong)
+                    .findFirst()
+                    .orElseThrow();
+        } finally {
+            process.destroyForcibly().onExit().join();
+        }
+
+        List<LogRecord> records = readLog(directory);
+        long firstSequence = ((LogRecord.CopyStored) records.get(0)).sequence();
+        assertThat(records.size()).isGreaterThan(CRASH_WINDOW_RECORD_COUNT);
+        assertThat(firstSequence + records.size()).isGreaterThan(confirmedSequence);
+        assertThat(records)
+                .isEqualTo(createRange(firstSequence, firstSequence + records.size())
+                        .toList());
+    }
+
+    @Test
+    void ignoresTornAppend() throws IOException {
+        Path file = writeSampleLog();
+        byte[] before = Files.readAllBytes(file);
+        try (MappedMetadataLog log = openLog(directory)) {
+            log.append(createCopyStored(1));
+        }
+        byte[] torn = Files.readAllBytes(file);
+        System.arraycopy(before, 0, torn, 0, LogFile.HEADER_BYTES);
+        Files.write(file, torn);
+
+        assertThat(readLog(directory)).isEqualTo(ALL_TYPES);
+    }
+
+    @Test
+    void keepsOldRecordsUntilCompactionCommitsAndNewRecordsAfterwards() throws IOException {
+        Path oldFile = writeSampleLog();
+        try (MappedMetadataLog log = openLog(directory)) {
+            assertThatThrownBy(() -> log.compact(output -> {
+                        output.accept(createCopyStored(1));
+                        throw new IllegalStateException("crash");
+                    }))
+                    .hasMessage("crash");
+        }
+        assertThat(readLog(directory)).isEqualTo(ALL_TYPES);
+
+        byte[] oldBytes = Files.readAllBytes(oldFile);
+        try (MappedMetadataLog log = openLog(directory)) {
+            compactToRange(log, 2, 3);
+        }
+        Files.write(oldFile, oldBytes);
+        assertThat(readLog(directory)).containsExactly(createCopyStored(2));
+    }
+
+    @Test
+    void detectsBitFlipInEveryCommittedByte() throws IOException {
+        Path file = writeSampleLog();
+        byte[] bytes = Files.readAllBytes(file);
+        int length = ByteBuffer.wrap(bytes).getInt(LogFile.COMMIT_OFFSET);
+        for (int offset = 0; offset < length; offset++) {
+            byte[] damaged = Arrays.copyOf(bytes, 2 * length);
+            damaged[offset] ^= (byte) (1 << (offset % 8));
+            Files.write(file, damaged);
+
+            assertThatThrownBy(() -> readLog(directory))
+                    .isInstanceOf(CorruptLogException.class)
+                    .hasMessageContaining(file.toString());
+        }
+    }
+
+    @Test
+    void namesUnsupportedVersionTruncationAndMissingFile() throws IOException {
+        Path file = writeSampleLog();
+        byte[] bytes = Files.readAllBytes(file);
+
+        Files.write(file, Arrays.copyOf(bytes, 50));
+        assertThatThrownBy(() -> readLog(directory)).hasMessageContaining("outside the file's 50 bytes");
+        Files.write(file, ByteBuffer.wrap(bytes).putInt(4, 2).array());
+        assertThatThrownBy(() -> readLog(directory)).hasMessageContaining("format version 2");
+        Files.delete(file);
+        assertThatThrownBy(() -> readLog(directory)).hasMessageContainingAll(file.toString(), "is missing");
+    }
+
+    @Test
+    void freesEverythingAndCompactsOnFullTmpfs() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(directory, 32 << 20);
+                MappedMetadataLog log = openLog(directory)) {
+            long count = appendCopies(log, 0, 30_000);
+            Path filler = mount.fillFreeSpace();
+            count = appendCopies(log, count, Long.MAX_VALUE);
+            compactToRange(log, 0, count);
+            assertThat(log.canGrow()).isFalse();
+
+            LongStream.range(0, count).forEach(sequence -> log.append(new LogRecord.CopyFreed(1, sequence)));
+
+            assertThat(readLog(directory)).hasSize((int) (2 * count));
+            assertThat(log.needsCompaction()).isTrue();
+            compactToRange(log, 0, 0);
+            assertThat(log.canGrow()).isTrue();
+            assertThat(mount.getUsedBytes() - Files.size(filler)).isLessThan(2 << 20);
+        }
+    }
+
+    @Test
+    void shrinksAfterLargeSessionCloses() throws IOException {
+        try (MappedMetadataLog log = openLog(directory)) {
+            log.compact(output -> LongStream.range(0, 200_000)
+                    .forEach(fileId -> output.accept(new LogRecord.FileUpdated(1, fileId, List.of(), true))));
+            assertThat(log.needsCompaction()).isFalse();
+
+            log.append(new LogRecord.SessionClosed(1));
+
+            assertThat(log.needsCompaction()).isTrue();
+            compactToRange(log, 0, 0);
+            assertThat(log.needsCompaction()).isFalse();
+            assertThat(TestMount.measureDiskUsage(directory)).isLessThan(2 << 20);
+        }
+    }
+
+    /** Appends as the core does, up to {@code endSequence} or until the log cannot grow. Returns the next sequence. */
+    private static long appendCopies(MappedMetadataLog log, long firstSequence, long endSequence) {
+        long sequence = firstSequence;
+        while (sequence < endSequence && log.canGrow()) {
+            log.append(createCopyStored(sequence++));
+            if (log.needsCompaction()) {
+                compactToRange(log, 0, sequence);
+            }
+        }
+        return sequence;
+    }
+
+    /** Returns the active file. */
+    private Path writeSampleLog() throws IOException {
+        try (MappedMetadataLog log = openLog(directory)) {
+            log.compact(ALL_TYPES::forEach);
+        }
+        return directory.resolve("metadata-0");
+    }
+
+    private static MappedMetadataLog openLog(Path directory) throws IOException {
+        MappedMetadataLog log = MappedMetadataLog.open(directory);
+        log.replay(record -> {});
+        return log;
+    }
+
+    private static void compactToRange(MappedMetadataLog log, long firstSequence, long endSequence) {
+        log.compact(output -> createRange(firstSequence, endSequence).forEach(output));
+    }
+
+    private static Stream<LogRecord> createRange(long firstSequence, long endSequence) {
+        return LongStream.range(firstSequence, endSequence).mapToObj(SampleRecords::createCopyStored);
+    }
+}
