@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,13 @@ final class RegionPool {
     private static final Executor TRIM_TIMER = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
     private static final long MAX_IDLE_BYTES = 256L << 20;
     private static final int PAGE_BYTES = 4096;
+
+    /** A region returns to the stripe of the thread that acquired it, whose CPU cache is likely to hold it. */
+    private static final int STRIPE_COUNT = 32;
+
+    private static final AtomicInteger THREAD_COUNT = new AtomicInteger();
+    private static final ThreadLocal<Integer> STRIPE_INDEX =
+            ThreadLocal.withInitial(() -> Math.floorMod(THREAD_COUNT.getAndIncrement(), STRIPE_COUNT));
 
     private final Map<Integer, SizeClass> sizeClasses = new ConcurrentHashMap<>();
     private final LongAdder usedBytes = new LongAdder();
@@ -32,7 +40,11 @@ final class RegionPool {
     CleanableDirectBuffer acquireRegion(int capacity) {
         int stepBytes = Math.max(PAGE_BYTES, Integer.highestOneBit(capacity) / 4);
         int regionBytes = Math.addExact(Math.max(1, capacity), stepBytes - 1) & -stepBytes;
-        SizeClass sizeClass = sizeClasses.computeIfAbsent(regionBytes, SizeClass::new);
+        int key = regionBytes / PAGE_BYTES * STRIPE_COUNT + STRIPE_INDEX.get();
+        SizeClass sizeClass = sizeClasses.get(key);
+        if (sizeClass == null) {
+            sizeClass = sizeClasses.computeIfAbsent(key, unused -> new SizeClass(regionBytes));
+        }
         Region region = sizeClass.pollNewest();
         if (region == null) {
             region = new Region(sizeClass);

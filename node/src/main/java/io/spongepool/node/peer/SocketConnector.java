@@ -12,7 +12,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
@@ -131,17 +130,14 @@ final class SocketConnector {
         channel.config()
                 .setAllocator(context.allocator)
                 .setTcpNoDelay(true)
+                // Keeps the backlog in the send queue, where control frames overtake it and compression sees it.
+                .setTcpNotSentLowAt(sliceBytes)
                 .setTcpUserTimeout(TCP_USER_TIMEOUT_MILLIS)
                 .setRecvByteBufAllocator(
                         new FixedRecvByteBufAllocator(context.receiveLimiter.getTransferBytes()).maxMessagesPerRead(8))
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(sliceBytes, sliceBytes + sliceBytes / 4));
         if (tls != null) {
-            SslHandler handler = tls.newHandler(context.allocator);
-            // FrameWriter batches small frames; the handler's own coalescing would copy payloads.
-            handler.setWrapDataSize(0);
-            // Connection times out the whole handshake.
-            handler.setHandshakeTimeoutMillis(0);
-            channel.pipeline().addLast(handler);
+            channel.pipeline().addLast(new BulkTlsHandler(tls, context.allocator));
         }
         channel.pipeline().addLast(connection);
         route.attachConnection(connection, channel.eventLoop());
