@@ -79,7 +79,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         LOG.debug("Connected to {} with protocol version {}", node.address(), version);
         peer = node;
         throttle.releaseReservation();
-        context.getCounter(PeerMetric.PEER_CONNECTIONS_TOTAL).increment();
+        context.getCounter(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL).increment();
         router.publishRoute(route, node.address());
         route.scheduleWrite();
     }

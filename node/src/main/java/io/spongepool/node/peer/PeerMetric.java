@@ -8,7 +8,7 @@ public enum PeerMetric {
     PEER_RECEIVED_MESSAGES_TOTAL("Messages received from other nodes."),
     PEER_DROPPED_MESSAGES_TOTAL("Messages dropped at a queue, size or connection limit."),
     PEER_COMPRESSION_SAVED_BYTES_TOTAL("Bytes that compression removed from sent payloads."),
-    PEER_CONNECTIONS_TOTAL("Connections that completed the handshake."),
+    PEER_OPENED_CONNECTIONS_TOTAL("Connections that completed the handshake."),
     PEER_FAILED_CONNECTIONS_TOTAL("Connections that were refused, broke or timed out."),
     PEER_REJECTED_CONNECTIONS_TOTAL("Connections closed for a TLS error, a version mismatch or a malformed frame."),
     PEER_CONNECTIONS("Open connections."),

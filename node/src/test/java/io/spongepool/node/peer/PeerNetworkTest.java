@@ -75,7 +75,7 @@ class PeerNetworkTest {
             assertThat(delivery.sender()).isEqualTo(holder.node);
             assertThat(consumePayload(delivery.message())).isEqualTo(createRandomBytes(length, length));
         }
-        assertThat(holder.getMetric(PeerMetric.PEER_CONNECTIONS_TOTAL)).isEqualTo(1);
+        assertThat(holder.getMetric(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL)).isEqualTo(1);
     }
 
     @Test
@@ -113,7 +113,7 @@ class PeerNetworkTest {
             assertDelivery(owner, holder);
             waitUntil(() -> owner.getMetric(PeerMetric.PEER_CONNECTIONS) <= 1);
         }
-        assertThat(owner.getMetric(PeerMetric.PEER_CONNECTIONS_TOTAL)).isGreaterThan(1);
+        assertThat(owner.getMetric(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL)).isGreaterThan(1);
         for (TestPeer peer : List.of(owner, holder)) {
             assertThat(peer.disconnects).isEmpty();
             assertThat(peer.getMetric(PeerMetric.PEER_FAILED_CONNECTIONS_TOTAL)).isZero();
@@ -133,7 +133,8 @@ class PeerNetworkTest {
             TestPeer member = startPeer(credentials);
             assertRefusal(outsider, member);
             assertRefusal(member, outsider);
-            assertThat(member.getMetric(PeerMetric.PEER_CONNECTIONS_TOTAL)).isZero();
+            assertThat(member.getMetric(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL))
+                    .isZero();
             waitUntil(() -> member.getMetric(PeerMetric.PEER_REJECTED_CONNECTIONS_TOTAL) == 2);
         }
     }
