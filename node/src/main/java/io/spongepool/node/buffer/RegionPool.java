@@ -1,6 +1,7 @@
 package io.spongepool.node.buffer;
 
 import io.netty.util.internal.CleanableDirectBuffer;
+import io.spongepool.node.os.MemoryMapping;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -82,17 +83,17 @@ final class RegionPool {
 
     private static final class Region {
         final SizeClass sizeClass;
-        final AnonymousMapping mapping;
+        final MemoryMapping mapping;
         final ByteBuffer buffer;
 
         Region(SizeClass sizeClass) {
             this.sizeClass = sizeClass;
             try {
-                mapping = AnonymousMapping.mapAnonymous(sizeClass.regionBytes);
+                mapping = MemoryMapping.mapAnonymous(sizeClass.regionBytes, MemoryMapping.PAGE_BYTES);
             } catch (IOException e) {
                 throw new IllegalStateException("Cannot allocate a buffer of " + sizeClass.regionBytes + " bytes", e);
             }
-            buffer = mapping.getBuffer();
+            buffer = mapping.slice(0, sizeClass.regionBytes);
         }
     }
 

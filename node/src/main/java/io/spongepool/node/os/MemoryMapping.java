@@ -36,7 +36,7 @@ public final class MemoryMapping implements AutoCloseable {
     private final ByteBuffer buffer;
 
     private MemoryMapping(Object name, int length, int alignment, int flags, int descriptor) throws IOException {
-        long paddedLength = (long) length + alignment - 1;
+        long paddedLength = (long) length + alignment - PAGE_BYTES;
         mappedLength = paddedLength;
         mappedAddress = Libc.invokeChecked(
                 "mmap", name, () -> Libc.mmap(0, paddedLength, PROT_READ_WRITE, flags, descriptor, 0));
@@ -44,14 +44,14 @@ public final class MemoryMapping implements AutoCloseable {
         buffer = new Pointer(address).getByteBuffer(0, length);
     }
 
-    /** Maps private memory that starts at a huge page boundary. */
-    public static MemoryMapping mapAnonymous(int length) throws IOException {
-        return new MemoryMapping("anonymous memory", length, HUGE_PAGE_BYTES, MAP_PRIVATE_ANONYMOUS, -1);
+    /** Maps private memory at a multiple of {@code alignment}, a power of two of at least {@link #PAGE_BYTES}. */
+    public static MemoryMapping mapAnonymous(int length, int alignment) throws IOException {
+        return new MemoryMapping("anonymous memory", length, alignment, MAP_PRIVATE_ANONYMOUS, -1);
     }
 
     /** Maps the first {@code length} bytes of {@code file}, which may be shorter now and may be closed afterwards. */
     public static MemoryMapping mapFile(NativeFile file, int length) throws IOException {
-        return new MemoryMapping(file.path, length, 1, MAP_SHARED, file.descriptor);
+        return new MemoryMapping(file.path, length, PAGE_BYTES, MAP_SHARED, file.descriptor);
     }
 
     /** Returns a new big-endian view of a range. Thread-safe. */

@@ -6,7 +6,8 @@ import java.nio.ByteBuffer;
 
 /** Private memory in transparent huge pages, which dies with the process. See journal/lent-memory.md. */
 final class AnonymousSegment implements SegmentSource.Segment {
-    private final MemoryMapping mapping = MemoryMapping.mapAnonymous(SegmentSource.SEGMENT_BYTES);
+    private final MemoryMapping mapping =
+            MemoryMapping.mapAnonymous(SegmentSource.SEGMENT_BYTES, MemoryMapping.HUGE_PAGE_BYTES);
     private volatile boolean hugePagesEnabled;
 
     AnonymousSegment() throws IOException {

@@ -77,6 +77,7 @@ final class WriteRateEstimator {
         lastSampleNanos = nowNanos;
         double sample = bytes * 1e9 / Math.max(1, durationNanos);
         long previous = bytesPerSecond;
-        bytesPerSecond = Math.max(1, Math.round(previous + (sample - previous) / sampleCount));
+        // Unlike an arithmetic mean, a geometric one soon corrects an estimate that is many times too high.
+        bytesPerSecond = Math.max(1, Math.round(previous * Math.pow(sample / previous, 1.0 / sampleCount)));
     }
 }

@@ -19,7 +19,7 @@ class WriteRateEstimatorTest {
     @Test
     void convergesGraduallyToSaturatedRate() {
         runWrites(60, MIB, 20, 0, 0);
-        assertThat(estimator.getBytesPerSecond()).isEqualTo(75 * MIB);
+        assertThat(estimator.getBytesPerSecond()).isBetween(70L * MIB, 71L * MIB);
 
         runWrites(1000, MIB, 20, 0, 0);
         assertThat(estimator.getBytesPerSecond()).isBetween(50L * MIB, 51L * MIB);
