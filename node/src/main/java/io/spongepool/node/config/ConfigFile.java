@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reads a properties file and reports all of its unknown, duplicate and malformed settings at once. */
-final class ConfigFile {
+public final class ConfigFile {
     private static final int MAX_FILE_BYTES = 64 << 10;
     private static final int MAX_REPORTED_ERRORS = 10;
     private static final double MIN_SUGGESTION_SIMILARITY = 0.5;
@@ -33,6 +33,11 @@ final class ConfigFile {
 
     /** Returns the text of each setting in {@code file}, by key. Every value parses. */
     static Map<String, String> readValues(Path file) throws IOException {
+        return parseValues(file.toString(), readText(file));
+    }
+
+    /** Like {@link #readValues}. Errors start with {@code sourceName}. */
+    public static Map<String, String> parseValues(String sourceName, String text) throws IOException {
         ConfigFile result = new ConfigFile();
         // Properties itself would silently keep the last of two values.
         Properties parser = new Properties() {
@@ -43,14 +48,14 @@ final class ConfigFile {
             }
         };
         try {
-            parser.load(new StringReader(readText(file)));
+            parser.load(new StringReader(text));
         } catch (IllegalArgumentException e) {
             result.errors.add(String.valueOf(e.getMessage()));
         }
         if (!result.errors.isEmpty()) {
             throw new ConfigException(result.errors.stream()
                     .limit(MAX_REPORTED_ERRORS)
-                    .map(error -> file + ": " + error)
+                    .map(error -> sourceName + ": " + error)
                     .collect(Collectors.joining("\n")));
         }
         return result.values;

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Finds the values that differ between machines, so that one configuration file serves a fleet. */
 final class HostProbe {
-    private static final int SCRIPT_TIMEOUT_SECONDS = 10;
+    private static final int COMMAND_TIMEOUT_SECONDS = 10;
     private static final long BYTES_PER_MEGABIT = 125_000;
 
     private HostProbe() {}
@@ -39,31 +39,43 @@ final class HostProbe {
 
     /** Calls {@code script} as Hadoop's ScriptBasedMapping does: an IP address in, a rack path out. */
     static String runTopologyScript(Path script, InetAddress address) throws ConfigException {
-        String command = Settings.RACK_SCRIPT + ": '" + script + " " + address.getHostAddress() + "' ";
         try {
-            Process process = new ProcessBuilder(script.toString(), address.getHostAddress())
+            return Parsers.parseName(runCommand(Settings.RACK_SCRIPT, script.toString(), address.getHostAddress()));
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException(
+                    Settings.RACK_SCRIPT + ": " + script + " did not print one rack: " + e.getMessage(), e);
+        }
+    }
+
+    /** Asks {@code id}, which also knows the users of a directory service. */
+    static int resolveUserId(String user) throws ConfigException {
+        return (int) Long.parseLong(
+                user.matches("\\d{1,9}|[1-3]\\d{9}") ? user : runCommand(Settings.ADMIN_USERS, "id", "-u", "--", user));
+    }
+
+    private static String runCommand(Setting<?> setting, String... command) throws ConfigException {
+        String errorPrefix = setting + ": '" + String.join(" ", command) + "' ";
+        try {
+            Process process = new ProcessBuilder(command)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
             try (InputStream output = process.getInputStream()) {
                 process.getOutputStream().close();
-                if (!process.waitFor(SCRIPT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-                    throw new IOException("no result within " + SCRIPT_TIMEOUT_SECONDS + " s");
+                if (!process.waitFor(COMMAND_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                    throw new IOException("no result within " + COMMAND_TIMEOUT_SECONDS + " s");
                 }
                 if (process.exitValue() != 0) {
                     throw new IOException("exit code " + process.exitValue());
                 }
-                return Parsers.parseName(
-                        new String(output.readNBytes(output.available()), StandardCharsets.UTF_8).strip());
+                return new String(output.readNBytes(output.available()), StandardCharsets.UTF_8).strip();
             } finally {
                 process.destroyForcibly();
             }
         } catch (IOException e) {
-            throw new ConfigException(command + "failed: " + e.getMessage(), e);
-        } catch (IllegalArgumentException e) {
-            throw new ConfigException(command + "did not print one rack: " + e.getMessage(), e);
+            throw new ConfigException(errorPrefix + "failed: " + e.getMessage(), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new ConfigException(command + "was interrupted", e);
+            throw new ConfigException(errorPrefix + "was interrupted", e);
         }
     }
 }

@@ -11,9 +11,11 @@ import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** A node's validated configuration, with the automatic values resolved. Immutable. */
 public final class NodeConfig implements CoreSettings {
@@ -28,6 +30,7 @@ public final class NodeConfig implements CoreSettings {
     private final Path file;
     private final Map<String, String> values;
     private final NodeInfo nodeInfo;
+    private final Set<Integer> adminUserIds = new HashSet<>();
 
     // Parsed once, because the state machines read them for every chunk.
     private final int chunkBytes;
@@ -67,6 +70,9 @@ public final class NodeConfig implements CoreSettings {
         reportInterval = get(Settings.CLUSTER_REPORT_INTERVAL);
         detachedSessionTimeout = get(Settings.SESSION_DETACHED_TIMEOUT);
         checkConsistency();
+        for (String user : find(Settings.ADMIN_USERS).orElse(List.of())) {
+            adminUserIds.add(HostProbe.resolveUserId(user));
+        }
 
         String host = find(Settings.NODE_HOST).orElse(HostProbe.readHostName());
         InetAddress address = resolveHost(Settings.NODE_HOST, host);
@@ -109,6 +115,10 @@ public final class NodeConfig implements CoreSettings {
 
     public NodeInfo getNodeInfo() {
         return nodeInfo;
+    }
+
+    public Set<Integer> getAdminUserIds() {
+        return Set.copyOf(adminUserIds);
     }
 
     public Path getTlsDirectory() {

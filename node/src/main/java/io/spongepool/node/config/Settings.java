@@ -53,6 +53,11 @@ public final class Settings {
             define("node.socket", "/run/spongepool/node.sock", PATH, "The Unix socket for tasks and commands.");
     public static final Setting<Path> NODE_PID_FILE =
             define("node.pid-file", NONE, PATH, "A file that holds the process id while the node runs.");
+    public static final Setting<List<String>> ADMIN_USERS = define(
+            "admin.users",
+            NONE,
+            createListParser(NAME, 16),
+            "Unix users, by name or number, who may reclaim, drain and end a container's sessions besides root and the node's user. The YARN service needs the NodeManager's user here.");
     public static final Setting<String> MACHINE_ID = define(
             "machine.id",
             AUTO,
@@ -82,7 +87,7 @@ public final class Settings {
             "memory.headroom",
             AUTO,
             SIZE,
-            "The memory that the pool leaves available, so that other processes can grow while a reclaim runs. `auto` scales with the machine's memory.");
+            "The memory that the pool leaves available, so that other processes can grow while a reclaim runs. `auto` is an eighth of the machine's or the cgroup's memory, and at most 16 GiB.");
     public static final Setting<Long> STAGING_SIZE = define(
             "staging.size",
             AUTO,

@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Lays out the installation directories and writes the tarball. Usage: stage.sh VERSION
+# Each program keeps the class path that Maven resolved for it, because the node and Hadoop need different versions of
+# the same libraries. One assembly descriptor would merge them.
+set -euo pipefail
+umask 022
+version=$1
+cd "$(dirname "$0")/../.."
+
+copy_program() {
+  local destination=$1 module=$2 jars
+  IFS=: read -ra jars <<<"$module/target/spongepool-$module-$version.jar:$(<"$module/target/classpath")"
+  install -D --mode=644 --target-directory="$destination/lib" "${jars[@]}"
+  (IFS=: && echo "${jars[*]##*/}") >"$destination/lib/$module.classpath"
+}
+
+copy_adapter() {
+  local destination=$1 module=$2 name
+  name=$module/target/spongepool-$module-$version
+  if [[ -f $name-all.jar ]]; then
+    name+=-all
+  fi
+  install -D --mode=644 "$name.jar" "$destination/adapters/spongepool-$module.jar"
+}
+
+# Usage: stage_installation DESTINATION PROGRAM_MODULE...
+stage_installation() {
+  local destination=$1 module
+  rm -rf "$destination"
+  for module in "${@:2}"; do
+    copy_program "$destination" "$module"
+  done
+  for module in protocol client hadoop spark pig; do
+    copy_adapter "$destination" "$module"
+  done
+  cp -r bin docs ./*.md dist/src/monitoring dist/src/deb/spongepool.service "$destination"
+}
+
+stage_installation dist/target/deb node cli client
+stage_installation "dist/target/spongepool-$version" node cli client demo bench
+tar --create --file="dist/target/spongepool-$version.tar.gz" --use-compress-program='gzip --fast' \
+  --owner=0 --group=0 --sort=name --directory=dist/target "spongepool-$version"

@@ -1,0 +1,96 @@
+package io.spongepool.node;
+
+import io.spongepool.node.config.ConfigException;
+import io.spongepool.node.config.NodeConfig;
+import io.spongepool.node.config.Setting;
+import io.spongepool.node.config.Settings;
+import io.spongepool.node.config.Units;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the machine against the configuration. Each message names the setting or mount to fix. */
+final class StartupChecks {
+    private static final Logger LOG = LoggerFactory.getLogger(StartupChecks.class);
+
+    private StartupChecks() {}
+
+    /** Runs the checks that create nothing, so that a refused start leaves no trace. */
+    static void checkMachine(NodeConfig config) throws IOException {
+        checkMemoryDirectory(config);
+        checkDiskDirectories(config.get(Settings.DISK_DIRECTORIES));
+        checkWritable(Settings.NODE_SOCKET, config.get(Settings.NODE_SOCKET).resolveSibling(""));
+        Optional<Path> pidFile = config.find(Settings.NODE_PID_FILE);
+        if (pidFile.isPresent()) {
+            checkWritable(Settings.NODE_PID_FILE, pidFile.get().resolveSibling(""));
+        }
+        if (config.getSeeds().isEmpty()) {
+            LOG.warn("{} is not set, so this node uses only its own memory and disks", Settings.CLUSTER_SEEDS);
+        }
+    }
+
+    private static void checkMemoryDirectory(NodeConfig config) throws IOException {
+        Path directory = config.get(Settings.MEMORY_DIRECTORY);
+        checkWritable(Settings.MEMORY_DIRECTORY, directory);
+        FileStore store = Files.getFileStore(findExistingAncestor(directory));
+        if (!store.type().equals("tmpfs")) {
+            throw new ConfigException(Settings.MEMORY_DIRECTORY + ": " + directory + " must be on tmpfs, but the mount "
+                    + store + " is " + store.type());
+        }
+        // After a restart, the node's own files account for some of the used space.
+        long bytes = Files.exists(directory) ? store.getTotalSpace() : store.getUsableSpace();
+        String shortage = "the tmpfs mount " + store + " of " + Settings.MEMORY_DIRECTORY + " has only "
+                + Units.formatSize(bytes);
+        if (bytes <= config.getStagingBytes()) {
+            throw new ConfigException(Settings.STAGING_SIZE + " is " + Units.formatSize(config.getStagingBytes())
+                    + ", but " + shortage + "; enlarge it with 'mount -o remount,size=' or a container's --shm-size");
+        }
+        if (bytes < config.getStagingBytes() + config.find(Settings.MEMORY_SIZE).orElse(0L)) {
+            LOG.warn("The local memory tier cannot reach {}: {}", Settings.MEMORY_SIZE, shortage);
+        }
+    }
+
+    /** One failed disk must not keep a worker down, but a list with no usable entry is a configuration error. */
+    private static void checkDiskDirectories(List<Path> directories) throws IOException {
+        List<Path> writableDirectories =
+                directories.stream().filter(StartupChecks::isWritable).toList();
+        if (directories.isEmpty()) {
+            LOG.warn(
+                    "{} is empty, so this node lends only memory that the chunks' owners back",
+                    Settings.DISK_DIRECTORIES);
+        } else if (writableDirectories.isEmpty()) {
+            checkWritable(Settings.DISK_DIRECTORIES, directories.get(0));
+        }
+        for (Path directory : writableDirectories) {
+            if (Files.getFileStore(findExistingAncestor(directory)).type().equals("tmpfs")) {
+                LOG.warn(
+                        "{}: {} is on tmpfs, so a reclaim into it frees no memory",
+                        Settings.DISK_DIRECTORIES,
+                        directory);
+            }
+        }
+    }
+
+    private static void checkWritable(Setting<?> setting, Path directory) throws ConfigException {
+        if (!isWritable(directory)) {
+            throw new ConfigException(
+                    setting + ": cannot use " + directory + ", because " + findExistingAncestor(directory)
+                            + " is not a directory that user " + System.getProperty("user.name") + " can write");
+        }
+    }
+
+    private static boolean isWritable(Path directory) {
+        Path ancestor = findExistingAncestor(directory);
+        return Files.isDirectory(ancestor) && Files.isWritable(ancestor);
+    }
+
+    private static Path findExistingAncestor(Path path) {
+        Path parent = path.getParent();
+        return Files.exists(path) || parent == null ? path : findExistingAncestor(parent);
+    }
+}

@@ -1,0 +1,31 @@
+package io.spongepool.node.admin;
+
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Prepares text for logs and terminals. */
+public final class Text {
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
+    private Text() {}
+
+    /** Returns the message, preceded by the exception's type where the JDK's message is only a path. */
+    public static String describeError(Exception error) {
+        if (error instanceof AccessDeniedException) {
+            return error.getMessage() + ": permission denied for user " + System.getProperty("user.name");
+        }
+        return error instanceof FileSystemException || error.getMessage() == null
+                ? error.toString()
+                : error.getMessage();
+    }
+
+    /** Keeps task names from forging log lines or controlling a terminal. */
+    public static String escapeControlCharacters(String text) {
+        return CONTROL_CHARACTER
+                .matcher(text)
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        String.format("\\u%04x", match.group().codePointAt(0))));
+    }
+}
