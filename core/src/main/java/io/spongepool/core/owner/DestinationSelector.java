@@ -45,7 +45,7 @@ final class DestinationSelector {
 
     Room countRoom(int slotBytes, boolean memoryAllowed) {
         workingSet.markActive();
-        int maxCount = context.settings.getStripeWidth() + 1;
+        int maxCount = Math.min(context.settings.getStripeWidth(), workingSet.getMaxStripeWidth()) + 1;
         long now = context.getNanos();
         boolean ownerCanBack = canBack(slotBytes);
         boolean localSpace = hasLocalDiskSpace(slotBytes);

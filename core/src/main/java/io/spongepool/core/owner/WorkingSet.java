@@ -7,8 +7,10 @@ import io.spongepool.core.membership.Membership;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.Member;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -38,6 +40,9 @@ final class WorkingSet {
     private long lastUseNanos = Durations.NEVER;
     private long lastRotationNanos;
 
+    /** Cached until the next tick or sample; 0 if not computed. */
+    private int maxStripeWidth;
+
     WorkingSet(NodeContext context, Capacity capacity, HolderTable holders, Membership membership) {
         this.context = context;
         this.capacity = capacity;
@@ -47,6 +52,31 @@ final class WorkingSet {
 
     List<RemoteHolder> getMembers() {
         return members;
+    }
+
+    /**
+     * Returns the widest stripe that leaves a machine out, so that repair and drain have a destination even when this
+     * node's disks are full. Machines with far less free space than the median do not count, since they fill first.
+     */
+    int getMaxStripeWidth() {
+        if (maxStripeWidth == 0) {
+            Map<String, Long> freeBytesByMachine = new HashMap<>();
+            for (RemoteHolder member : members) {
+                if (getOffer(member) != Offer.NOTHING) {
+                    freeBytesByMachine.merge(
+                            member.node.machineId(),
+                            Math.max(member.getFreeMemoryBytes(true), member.getFreeDiskBytes()),
+                            Math::max);
+                }
+            }
+            List<Long> freeBytes = freeBytesByMachine.values().stream().sorted().toList();
+            long machineCount = freeBytes.stream()
+                    .filter(bytes -> bytes >= freeBytes.get(freeBytes.size() / 2) / 4)
+                    .count();
+            maxStripeWidth = (int)
+                    Math.max(capacity.getDiskFreeBytes() >= context.settings.getChunkBytes() ? 2 : 1, machineCount - 2);
+        }
+        return maxStripeWidth;
     }
 
     /** Notes that chunks are about to be placed. After an idle period, this opens connections and refreshes loads. */
@@ -59,6 +89,7 @@ final class WorkingSet {
     }
 
     void onTick() {
+        maxStripeWidth = 0;
         if (!isActive()) {
             return;
         }
@@ -75,6 +106,7 @@ final class WorkingSet {
     }
 
     void onSample(List<Member> sample) {
+        maxStripeWidth = 0;
         int maxHolderCount = MAX_HOLDER_FACTOR * context.settings.getWorkingSetSize();
         long maxHintAgeNanos = 2 * context.settings.getReportInterval().toNanos();
         int holderCount = holders.getHolders().size();
