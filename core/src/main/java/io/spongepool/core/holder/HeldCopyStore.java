@@ -63,6 +63,7 @@ final class HeldCopyStore {
                             } else {
                                 if (copy.isInMemory()) {
                                     freeMemory(copy);
+                                    context.metrics.add(Metric.EVICTED_BYTES_TOTAL, copy.length);
                                 }
                                 copy.address = address;
                                 copy.state = HeldCopy.State.ON_DISK;

@@ -1,0 +1,194 @@
+package io.spongepool.simulator;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.ReadMode;
+import io.spongepool.core.common.Durations;
+import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.SimulatedNode;
+import io.spongepool.simulator.model.Violation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A task that appends, reads and deletes at random, in pipelined bursts, and finally reads all that it has left. */
+final class RandomTask {
+    private static final int MAX_FILE_COUNT = 12;
+    private static final int MAX_BURST_REQUESTS = 24;
+
+    private static final class TaskFile {
+        final long id;
+        long acknowledgedLength;
+        boolean sealed;
+
+        TaskFile(long id) {
+            this.id = id;
+        }
+    }
+
+    private final SimulatedNode node;
+    private final EventQueue queue;
+    private final PromiseChecker checker;
+    private final SimulatedClient client;
+    private final long startNanos;
+    private final long maxIdleNanos;
+    private final List<TaskFile> files = new ArrayList<>();
+    private long nextFileId;
+    private int remainingBursts;
+    private boolean finished;
+
+    RandomTask(SimulatedNode node, long processId, PromiseChecker checker) {
+        this.node = node;
+        this.queue = node.queue;
+        this.checker = checker;
+        this.startNanos = queue.getNanos();
+        this.maxIdleNanos = queue.drawScale(50 * Durations.MILLISECOND, 10 * Durations.SECOND);
+        this.remainingBursts = (int) queue.drawScale(4, 60);
+        this.client = new SimulatedClient(node, processId, this::onFailure);
+        queue.schedule(0, this::runNextBurst);
+    }
+
+    boolean isFinished() {
+        return finished;
+    }
+
+    void skipRemainingBursts() {
+        remainingBursts = 0;
+    }
+
+    private void runNextBurst() {
+        if (finished) {
+            return;
+        }
+        boolean busy = client.hasPendingRequests();
+        if (!busy && remainingBursts > 0) {
+            remainingBursts--;
+            startBurst();
+        } else if (!busy) {
+            verifyAndExit();
+        }
+        queue.schedule(
+                1 + queue.random.nextLong(busy || remainingBursts == 0 ? 100 * Durations.MILLISECOND : maxIdleNanos),
+                this::runNextBurst);
+    }
+
+    private void startBurst() {
+        if (files.isEmpty() || (files.size() < MAX_FILE_COUNT && queue.drawChance(0.35))) {
+            files.add(0, new TaskFile(nextFileId++));
+        }
+        TaskFile file = queue.drawChance(0.4) ? files.get(0) : queue.drawElement(files);
+        int requestCount = 1 + queue.random.nextInt(MAX_BURST_REQUESTS);
+        if (file.sealed) {
+            readRange(
+                    file, queue.drawChance(0.5) ? 0 : queue.random.nextLong(file.acknowledgedLength + 1), requestCount);
+        } else {
+            appendBurst(file, requestCount);
+        }
+        if (queue.drawChance(0.1)) {
+            files.remove(file);
+            // The delete races with the burst, and with the moves that it causes.
+            queue.schedule(queue.drawScale(1000, Durations.SECOND), () -> client.delete(file.id));
+        } else if (queue.drawChance(0.005)) {
+            queue.schedule(queue.drawScale(1000, Durations.SECOND), () -> exit(queue.drawChance(0.3)));
+        }
+    }
+
+    private void appendBurst(TaskFile file, int requestCount) {
+        long offset = file.acknowledgedLength;
+        for (int index = 1; index <= requestCount; index++) {
+            int length = drawLength() - 1;
+            append(file, offset, length, index == requestCount && queue.drawChance(0.5));
+            offset += length;
+        }
+    }
+
+    private void append(TaskFile file, long offset, int length, boolean seal) {
+        client.append(
+                file.id,
+                offset,
+                length,
+                seal,
+                Callback.of(
+                        fileLength -> {
+                            Violation.check(
+                                    fileLength >= offset + length,
+                                    "P1: an append up to {0} is acknowledged at length {1}",
+                                    offset + length,
+                                    fileLength);
+                            file.acknowledgedLength = fileLength;
+                            file.sealed = seal;
+                        },
+                        failure -> {
+                            if (failure.kind() == Failure.Kind.NO_SPACE) {
+                                checker.checkRefusal(node);
+                            } else if (offset == file.acknowledgedLength && files.contains(file)) {
+                                // The appends that follow a refused one are expected to fail.
+                                onFailure(failure);
+                            }
+                        }));
+    }
+
+    private void readRange(TaskFile file, long start, int maxRequestCount) {
+        ReadMode mode = queue.drawChance(0.8) ? ReadMode.SEQUENTIAL : ReadMode.RANDOM;
+        long offset = start;
+        for (int index = 0; index < maxRequestCount && offset < file.acknowledgedLength; index++) {
+            int length = (int) Math.min(drawLength(), file.acknowledgedLength - offset);
+            read(file, offset, length, mode);
+            offset += length;
+        }
+    }
+
+    private void read(TaskFile file, long offset, int length, ReadMode mode) {
+        client.read(
+                file.id,
+                offset,
+                length,
+                mode,
+                Callback.of(
+                        correct -> {
+                            if (!correct && mode != ReadMode.VERIFY) {
+                                checker.checkMismatch();
+                                read(file, offset, length, ReadMode.VERIFY);
+                            } else {
+                                // The client's checksums turn corruption of the owner's own chunks into an error.
+                                Violation.check(correct || isExcused(), "P2: a verified read returns wrong bytes");
+                            }
+                        },
+                        failure -> {
+                            if (files.contains(file)) {
+                                onFailure(failure);
+                            }
+                        }));
+    }
+
+    private void verifyAndExit() {
+        if (files.stream().anyMatch(file -> !file.sealed)) {
+            files.stream().filter(file -> !file.sealed).forEach(file -> append(file, file.acknowledgedLength, 0, true));
+        } else if (remainingBursts == 0) {
+            remainingBursts = -1;
+            files.forEach(file -> readRange(file, 0, Integer.MAX_VALUE));
+        } else {
+            exit(queue.drawChance(0.7));
+        }
+    }
+
+    private int drawLength() {
+        int maxLength = node.settings.getMaxRequestBytes();
+        return queue.drawChance(0.2) ? (int) queue.drawScale(1, maxLength) : 1 + queue.random.nextInt(maxLength);
+    }
+
+    private boolean isExcused() {
+        return node.excusedUntilNanos >= startNanos;
+    }
+
+    private void onFailure(Failure failure) {
+        if (!finished) {
+            checker.checkDataLoss(node, failure, isExcused());
+            exit(false);
+        }
+    }
+
+    private void exit(boolean closeSession) {
+        finished = true;
+        client.exit(closeSession);
+    }
+}

@@ -1,0 +1,196 @@
+package io.spongepool.simulator;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.status.Metric;
+import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.NodeParameters;
+import io.spongepool.simulator.model.SimulatedNetwork;
+import io.spongepool.simulator.model.SimulatedNode;
+import io.spongepool.simulator.model.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One seed: a random cluster and load, a safety phase with faults, and a liveness phase without. */
+public final class SeededSimulation {
+    private static final long RECLAIM_DEADLINE_NANOS = 120 * Durations.SECOND;
+    private static final long CLEANUP_DEADLINE_NANOS = 60 * Durations.SECOND;
+
+    /** A timed-out put and then a renewal, after which an owner knows of every lost copy. */
+    private static final long DETECTION_NANOS = 25 * Durations.SECOND;
+
+    private static final int REPAIR_DEADLINE_SECONDS = 300;
+    private static final long LIVENESS_DEADLINE_NANOS = 3600 * Durations.SECOND;
+
+    private final EventQueue queue;
+    private final SimulatedNetwork network;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<RandomTask> tasks = new ArrayList<>();
+    private final PromiseChecker checker;
+    private final boolean ampleDisks;
+
+    private SeededSimulation(long seed) {
+        queue = new EventQueue(seed);
+        network = new SimulatedNetwork(queue);
+        checker = new PromiseChecker(nodes, network);
+        ampleDisks = queue.drawChance(0.6);
+    }
+
+    /** Runs a seed and returns its number of events, which is the same in every run. Throws at the first violation. */
+    public static long run(long seed) {
+        SeededSimulation simulation = new SeededSimulation(seed);
+        simulation.createCluster();
+        simulation.runSafetyPhase();
+        simulation.runLivenessPhase();
+        return simulation.queue.getEventCount();
+    }
+
+    private void createCluster() {
+        int nodeCount = (int) queue.drawScale(3, 16) - queue.random.nextInt(3) / 2;
+        int nodesPerMachine = queue.drawElement(List.of(1, 1, 1, 2, 3));
+        int rackCount = 1 + queue.random.nextInt(3);
+        int chunkBytes = 4096 << queue.random.nextInt(7);
+        NodeParameters settings = new NodeParameters(
+                IntStream.range(0, 1 + queue.random.nextInt(2))
+                        .mapToObj(index -> "n" + index)
+                        .toList(),
+                chunkBytes,
+                queue.drawElement(List.of(1, 2, 4, 8, 8, 16)),
+                (int) queue.drawScale(6, 64),
+                queue.drawElement(List.of(4, 48, 48)),
+                queue.drawChance(0.2),
+                Duration.ofSeconds(queue.drawElement(List.of(1, 10))),
+                queue.drawChance(0.15) ? 20L * chunkBytes : Long.MAX_VALUE,
+                chunkBytes * queue.drawScale(100, 3000));
+        for (int index = 0; index < nodeCount; index++) {
+            int machine = index / nodesPerMachine;
+            SimulatedNode.Hardware hardware = new SimulatedNode.Hardware(
+                    chunkBytes * (queue.drawScale(1, 200) - 1),
+                    chunkBytes * (ampleDisks || queue.drawChance(0.2) ? 100_000 : queue.drawScale(1, 300)),
+                    chunkBytes * queue.drawScale(5, 2000));
+            nodes.add(new SimulatedNode(
+                    queue,
+                    network,
+                    new NodeInfo("n" + index, "m" + machine, "r" + machine % rackCount),
+                    settings,
+                    hardware));
+            nodes.get(index).info(hardware + " " + settings);
+        }
+        nodes.forEach(SimulatedNode::start);
+        network.lossProbability = queue.drawElement(List.of(0.0, 0.0, 0.001, 0.01));
+        network.duplicateProbability = queue.drawElement(List.of(0.0, 0.02));
+        network.maxLatencyNanos = queue.drawScale(Durations.MILLISECOND, 300 * Durations.MILLISECOND);
+    }
+
+    private void runSafetyPhase() {
+        FaultInjector injector = new FaultInjector(queue, checker);
+        checker.multipleFailures = queue.drawChance(0.15);
+        for (int round = queue.random.nextInt(4); round >= 0; round--) {
+            startTasks();
+            queue.runFor(queue.drawScale(100 * Durations.MILLISECOND, 20 * Durations.SECOND));
+            FaultInjector.Fault fault = queue.drawElement(List.of(FaultInjector.Fault.values()));
+            List<String> machines = Stream.generate(
+                            () -> queue.drawElement(nodes).info.machineId())
+                    .limit(checker.multipleFailures ? 2 : 1)
+                    .toList();
+            List<SimulatedNode> victims = nodes.stream()
+                    .filter(node -> machines.contains(node.info.machineId()))
+                    .toList();
+            if (queue.drawChance(0.35)) {
+                runReclaim(fault, victims, () -> injector.runFault(fault, victims));
+            } else {
+                injector.runFault(fault, victims);
+            }
+            if (!checker.multipleFailures && (fault.isLatent() || round == 0 || !waitForRepair())) {
+                return;
+            }
+        }
+    }
+
+    private void startTasks() {
+        for (int count = queue.random.nextInt(4); count >= 0; count--) {
+            tasks.add(new RandomTask(
+                    nodes.get(queue.random.nextInt(1 + queue.random.nextInt(nodes.size()))),
+                    tasks.size() + 1L,
+                    checker));
+        }
+    }
+
+    /** Reclaims on some or all lenders, with a fault while the chunks move. */
+    private void runReclaim(FaultInjector.Fault fault, List<SimulatedNode> victims, Runnable runFault) {
+        long startNanos = queue.getNanos();
+        double probability = queue.drawElement(List.of(0.3, 1.0));
+        // A reboot forgets the operator's command.
+        List<SimulatedNode> lenders = nodes.stream()
+                .filter(node -> queue.drawChance(probability)
+                        && !(fault == FaultInjector.Fault.REBOOT && victims.contains(node)))
+                .toList();
+        lenders.forEach(node -> setLendLimit(node, queue.drawChance(0.7) ? 0 : node.lentMemory.getUsedBytes() / 2));
+        queue.runFor(queue.drawScale(100_000, Durations.SECOND));
+        runFault.run();
+        boolean reclaimed = queue.runUntil(
+                () -> lenders.stream().allMatch(node -> node.lentMemory.getUsedBytes() <= node.lentMemory.allowedBytes),
+                startNanos + RECLAIM_DEADLINE_NANOS - queue.getNanos());
+        Violation.check(
+                reclaimed || checker.multipleFailures || fault.takesDiskBacking(),
+                "P3: lent memory remains 120 s after a reclaim on {0}",
+                lenders.stream()
+                        .filter(node -> node.lentMemory.getUsedBytes() > node.lentMemory.allowedBytes)
+                        .map(node -> node.info)
+                        .toList());
+        lenders.forEach(node -> setLendLimit(node, node.hardware.poolBytes()));
+        queue.runFor(1);
+    }
+
+    private static void setLendLimit(SimulatedNode node, long bytes) {
+        node.execute(core -> {
+            node.lentMemory.allowedBytes = bytes;
+            core.getAdminService().setLendLimit(bytes);
+        });
+    }
+
+    private boolean waitForRepair() {
+        queue.runFor(DETECTION_NANOS);
+        int quietSeconds = 0;
+        // A holder verifies an old disk gradually, so its owners learn of losses over several renewals.
+        for (int seconds = 0; seconds < REPAIR_DEADLINE_SECONDS && quietSeconds < 12; seconds++) {
+            long activity = sumMetric(Metric.CORRUPT_CHUNKS_TOTAL);
+            queue.runFor(Durations.SECOND);
+            quietSeconds = sumMetric(Metric.DEGRADED_STRIPES) == 0 && activity == sumMetric(Metric.CORRUPT_CHUNKS_TOTAL)
+                    ? quietSeconds + 1
+                    : 0;
+        }
+        // An owner that failed itself may have stripes with several lost members.
+        Violation.check(
+                quietSeconds > 0
+                        || !ampleDisks
+                        || nodes.stream()
+                                .allMatch(node -> node.excusedUntilNanos != Durations.NEVER
+                                        || node.getStatus().get(Metric.DEGRADED_STRIPES) == 0),
+                "P1: stripes stay degraded although the disks have space");
+        return quietSeconds >= 12;
+    }
+
+    private long sumMetric(Metric metric) {
+        return nodes.stream().mapToLong(node -> node.getStatus().get(metric)).sum();
+    }
+
+    private void runLivenessPhase() {
+        network.lossProbability = Math.min(network.lossProbability, 0.001);
+        network.duplicateProbability = 0;
+        tasks.forEach(RandomTask::skipRemainingBursts);
+        boolean finished = queue.runUntil(
+                () -> {
+                    tasks.removeIf(RandomTask::isFinished);
+                    return tasks.isEmpty();
+                },
+                LIVENESS_DEADLINE_NANOS);
+        nodes.forEach(node -> node.info(node.getStatus().metrics().toString()));
+        Violation.check(finished, "Liveness: {0} tasks never finish", tasks.size());
+        queue.runFor(CLEANUP_DEADLINE_NANOS);
+        checker.checkCleanup();
+    }
+}

@@ -1,0 +1,147 @@
+package io.spongepool.simulator;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.api.ReadMode;
+import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.api.SpillService;
+import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.SessionId;
+import io.spongepool.simulator.model.Content;
+import io.spongepool.simulator.model.SimulatedNode;
+import io.spongepool.simulator.model.SimulatedProcess;
+import io.spongepool.simulator.model.Violation;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A session's connection. Like the real client, it reattaches after a restart and replays unanswered requests. */
+final class SimulatedClient {
+    private final SimulatedNode node;
+    private final SessionDescriptor descriptor;
+    private final Set<Request<?>> pendingRequests = new LinkedHashSet<>();
+    private final Consumer<Failure> sessionLossHandler;
+    private boolean opened;
+
+    private final class Request<T> implements Callback<T> {
+        private final BiConsumer<SpillService, Callback<T>> call;
+        private final Callback<T> callback;
+
+        Request(BiConsumer<SpillService, Callback<T>> call, Callback<T> callback) {
+            this.call = call;
+            this.callback = callback;
+        }
+
+        void send() {
+            node.execute(core -> call.accept(core.getSpillService(), this));
+        }
+
+        @Override
+        public void onSuccess(T result) {
+            complete();
+            callback.onSuccess(result);
+        }
+
+        @Override
+        public void onFailure(Failure failure) {
+            complete();
+            callback.onFailure(failure);
+        }
+
+        private void complete() {
+            Violation.check(pendingRequests.remove(this), "Accounting: a request is answered twice");
+        }
+    }
+
+    SimulatedClient(SimulatedNode node, long processId, Consumer<Failure> sessionLossHandler) {
+        this.node = node;
+        this.descriptor = new SessionDescriptor(
+                new SessionId(0, processId),
+                new SessionDescriptor.Token(1, processId),
+                "task-" + processId,
+                "",
+                1000,
+                processId,
+                0);
+        this.sessionLossHandler = sessionLossHandler;
+        node.tasks.put(processId, this::connect);
+        connect();
+    }
+
+    boolean hasPendingRequests() {
+        return !pendingRequests.isEmpty();
+    }
+
+    /** Returns the bytes that a range of a file must have. */
+    Content getContent(long fileId, long offset, int length) {
+        return Content.ofSource((descriptor.processId() << 32) + fileId, offset, length);
+    }
+
+    void append(long fileId, long offset, int length, boolean seal, Callback<Long> callback) {
+        submit(
+                (service, reply) -> service.append(
+                        descriptor.id(),
+                        fileId,
+                        offset,
+                        node.process.createPayload(getContent(fileId, offset, length)),
+                        seal,
+                        reply),
+                callback);
+    }
+
+    /** The result is whether the bytes are correct. */
+    void read(long fileId, long offset, int length, ReadMode mode, Callback<Boolean> callback) {
+        this.<List<Payload>>submit(
+                (service, reply) -> service.read(descriptor.id(), fileId, offset, length, mode, reply),
+                Callback.of(
+                        parts -> callback.onSuccess(parts.stream()
+                                .map(SimulatedProcess::consume)
+                                .reduce(Content::concat)
+                                .orElseThrow()
+                                .equals(getContent(fileId, offset, length))),
+                        callback::onFailure));
+    }
+
+    void delete(long fileId) {
+        this.<Long>submit(
+                (service, reply) -> {
+                    service.deleteFile(descriptor.id(), fileId);
+                    reply.onSuccess(fileId);
+                },
+                Callback.of(unused -> {}, sessionLossHandler));
+    }
+
+    /** Ends the task's process, with or without closing the session. */
+    void exit(boolean closeSession) {
+        node.tasks.remove(descriptor.processId());
+        node.execute(core -> {
+            if (closeSession) {
+                core.getSpillService().closeSession(descriptor.id());
+            } else {
+                core.getSpillService().detachSession(descriptor.id());
+            }
+        });
+    }
+
+    private <T> void submit(BiConsumer<SpillService, Callback<T>> call, Callback<T> callback) {
+        Request<T> request = new Request<>(call, callback);
+        pendingRequests.add(request);
+        request.send();
+    }
+
+    private void connect() {
+        Callback<SessionStatus> callback = Callback.of(status -> opened = true, sessionLossHandler);
+        node.execute(core -> {
+            if (opened) {
+                core.getSpillService()
+                        .attachSession(descriptor.id(), descriptor.token(), descriptor.userId(), callback);
+            } else {
+                core.getSpillService().openSession(descriptor, callback);
+            }
+        });
+        pendingRequests.forEach(Request::send);
+    }
+}

@@ -1,0 +1,78 @@
+package io.spongepool.simulator.model;
+
+import io.spongepool.core.api.CoreSettings;
+import java.time.Duration;
+import java.util.List;
+
+/** A simulated node's hardware and settings. Buffer sizes are multiples of the chunk size. */
+public record NodeParameters(
+        List<String> seeds,
+        int chunkBytes,
+        int stripeWidth,
+        int bufferChunks,
+        int workingSetSize,
+        boolean strictTierOrder,
+        Duration reportInterval,
+        long quotaBytes,
+        long linkRate)
+        implements CoreSettings {
+    @Override
+    public List<String> getSeeds() {
+        return seeds;
+    }
+
+    @Override
+    public int getChunkBytes() {
+        return chunkBytes;
+    }
+
+    @Override
+    public int getMaxRequestBytes() {
+        return 2 * chunkBytes;
+    }
+
+    @Override
+    public int getStripeWidth() {
+        return stripeWidth;
+    }
+
+    @Override
+    public long getStagingBytes() {
+        return (long) bufferChunks * chunkBytes;
+    }
+
+    @Override
+    public long getReadBufferBytes() {
+        return getStagingBytes();
+    }
+
+    @Override
+    public long getInboundBufferBytes() {
+        return getStagingBytes() / 2;
+    }
+
+    @Override
+    public long getLinkBytesPerSecond() {
+        return linkRate;
+    }
+
+    @Override
+    public Duration getReportInterval() {
+        return reportInterval;
+    }
+
+    @Override
+    public int getWorkingSetSize() {
+        return workingSetSize;
+    }
+
+    @Override
+    public boolean isTierOrderStrict() {
+        return strictTierOrder;
+    }
+
+    @Override
+    public long getSessionMemoryQuotaBytes() {
+        return quotaBytes;
+    }
+}

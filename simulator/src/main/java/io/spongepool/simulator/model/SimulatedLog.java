@@ -1,0 +1,140 @@
+package io.spongepool.simulator.model;
+
+import io.spongepool.core.log.Location;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.port.MetadataLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The metadata log. It interprets the records independently of the core, to check every commit and delete. */
+public final class SimulatedLog implements MetadataLog {
+    private record FileKey(long sessionNumber, long fileId) {}
+
+    private record FileState(Map<Integer, Location> locations, Map<Integer, List<Integer>> stripes) {}
+
+    private record CopyKey(String address, long sequence) {}
+
+    private final SimulatedNode node;
+    private final List<LogRecord> records = new ArrayList<>();
+    private final Map<FileKey, FileState> files = new LinkedHashMap<>();
+    private final Set<CopyKey> committedCopies = new HashSet<>();
+    private final Set<CopyKey> deletedCopies = new HashSet<>();
+    private int compactionThreshold;
+
+    SimulatedLog(SimulatedNode node) {
+        this.node = node;
+    }
+
+    /** Loses the log, as a reboot does. */
+    public void erase() {
+        compact(output -> {});
+        deletedCopies.clear();
+    }
+
+    @Override
+    public void replay(Consumer<LogRecord> consumer) {
+        records.forEach(consumer);
+    }
+
+    @Override
+    public void append(LogRecord record) {
+        records.add(record);
+        if (record instanceof LogRecord.FileUpdated update) {
+            commitChunks(new FileKey(update.sessionNumber(), update.fileId()), update.chunks(), false);
+        } else if (record instanceof LogRecord.StripeCommitted stripe) {
+            commitChunks(new FileKey(stripe.sessionNumber(), stripe.fileId()), stripe.members(), true);
+        } else if (record instanceof LogRecord.FileDeleted deleted) {
+            removeFile(new FileKey(deleted.sessionNumber(), deleted.fileId()));
+        } else if (record instanceof LogRecord.SessionClosed closed) {
+            files.keySet().stream()
+                    .filter(key -> key.sessionNumber() == closed.sessionNumber())
+                    .toList()
+                    .forEach(this::removeFile);
+        }
+    }
+
+    @Override
+    public boolean canGrow() {
+        return true;
+    }
+
+    @Override
+    public boolean needsCompaction() {
+        return records.size() > compactionThreshold;
+    }
+
+    @Override
+    public void compact(Consumer<Consumer<LogRecord>> snapshot) {
+        records.clear();
+        List.copyOf(files.keySet()).forEach(this::removeFile);
+        snapshot.accept(this::append);
+        compactionThreshold = 2 * records.size() + 50;
+    }
+
+    void onDeleteSent(String address, long sequence) {
+        CopyKey key = new CopyKey(address, sequence);
+        Violation.check(!committedCopies.contains(key), "P1: {0} deletes its committed copy {1}", node.info, key);
+        deletedCopies.add(key);
+    }
+
+    private void commitChunks(FileKey key, List<LogRecord.ChunkState> chunks, boolean stripe) {
+        FileState file = files.computeIfAbsent(key, unused -> new FileState(new HashMap<>(), new HashMap<>()));
+        List<Integer> indexes = chunks.stream().map(LogRecord.ChunkState::index).toList();
+        for (LogRecord.ChunkState chunk : chunks) {
+            Location previous = file.locations().put(chunk.index(), chunk.location());
+            if (previous != null) {
+                setCommitted(previous, false);
+            }
+            setCommitted(chunk.location(), true);
+            if (stripe) {
+                file.stripes().put(chunk.index(), indexes);
+            }
+            Violation.check(
+                    file.stripes().containsKey(chunk.index()) || !(chunk.location() instanceof Location.Remote),
+                    "P1: a remote chunk of {0} has no parity",
+                    key);
+        }
+        for (int index : stripe ? indexes.subList(0, 1) : indexes) {
+            Set<String> machines = new HashSet<>();
+            for (int member : file.stripes().getOrDefault(index, List.of())) {
+                if (file.locations().get(member) instanceof Location.Remote remote) {
+                    Violation.check(
+                            machines.add(remote.holder().machineId()),
+                            "P1: two members of a stripe are on machine {0}",
+                            remote.holder().machineId());
+                }
+            }
+        }
+    }
+
+    private void removeFile(FileKey key) {
+        FileState file = files.remove(key);
+        if (file != null) {
+            file.locations().values().forEach(location -> setCommitted(location, false));
+        }
+    }
+
+    private void setCommitted(Location location, boolean committed) {
+        if (location instanceof Location.Remote remote) {
+            CopyKey key = new CopyKey(remote.holder().address(), remote.sequence());
+            Violation.check(
+                    !committed || !deletedCopies.contains(key), "P1: {0} commits the deleted copy {1}", node.info, key);
+            updateSet(committedCopies, key, committed);
+        } else if (location instanceof Location.MemorySlot slot) {
+            updateSet(node.localMemory.committedAddresses, slot.address(), committed);
+        } else if (location instanceof Location.LocalDisk slot) {
+            updateSet(node.disk.committedAddresses, slot.address(), committed);
+        }
+    }
+
+    private static <T> void updateSet(Set<T> set, T element, boolean member) {
+        Violation.check(
+                member ? set.add(element) : set.remove(element), "P2: two chunks share the location {0}", element);
+    }
+}

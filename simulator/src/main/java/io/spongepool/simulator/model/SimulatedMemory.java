@@ -1,0 +1,63 @@
+package io.spongepool.simulator.model;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.port.MemoryStore;
+
+/** A memory store that checks the limit that the core must enforce. */
+public final class SimulatedMemory extends SlotStore implements MemoryStore {
+    /** An allocation beyond this is a violation. */
+    public long allowedBytes;
+
+    /** The operating system refuses every allocation. */
+    public boolean full;
+
+    SimulatedMemory(SimulatedNode node, long allowedBytes) {
+        super(node);
+        this.allowedBytes = allowedBytes;
+    }
+
+    @Override
+    public void write(Payload data, int capacity, Callback<Long> callback) {
+        Content content = SimulatedProcess.consume(data);
+        if (full) {
+            node.process.scheduleWork(() -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, "injected")));
+            return;
+        }
+        long address = allocate(content, capacity);
+        Violation.check(
+                getUsedBytes() <= allowedBytes,
+                "P3: {0} allocates {1} bytes of memory, above {2}",
+                node.info,
+                getUsedBytes(),
+                allowedBytes);
+        node.process.scheduleWork(() -> callback.onSuccess(address));
+    }
+
+    @Override
+    public void append(long address, int offset, Payload data, Runnable onComplete) {
+        Slot slot = getSlot(address);
+        Violation.check(offset + data.length() <= slot.capacity, "Accounting: an append overflows slot {0}", address);
+        node.process.scheduleWork(() -> {
+            slot.content = slot.content.slice(0, offset).concat(SimulatedProcess.consume(data));
+            onComplete.run();
+        });
+    }
+
+    @Override
+    public void read(long address, int offset, int length, Callback<Payload> callback) {
+        Payload data = node.process.createPayload(getSlot(address).content.slice(offset, length));
+        node.process.scheduleWork(() -> callback.onSuccess(data));
+    }
+
+    @Override
+    public void setResidentLimit(long bytes) {
+        Violation.check(bytes >= 0, "Accounting: the resident limit is {0}", bytes);
+    }
+
+    @Override
+    public long getResidentBytes() {
+        return getUsedBytes();
+    }
+}

@@ -1,0 +1,94 @@
+package io.spongepool.simulator.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.message.PeerMessage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers messages at the links' rates, and delays, reorders, duplicates and drops them. */
+public final class SimulatedNetwork {
+    private static final long MIN_LATENCY_NANOS = 100_000;
+
+    public final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+    public double lossProbability;
+    public double duplicateProbability;
+    public long maxLatencyNanos = 2 * MIN_LATENCY_NANOS;
+    private final EventQueue queue;
+
+    public SimulatedNetwork(EventQueue queue) {
+        this.queue = queue;
+    }
+
+    void send(SimulatedNode sender, String address, PeerMessage message) {
+        SimulatedNode receiver = requireNonNull(nodes.get(address));
+        sender.traffic.record(address, message);
+        if (message instanceof PeerMessage.Delete delete) {
+            delete.sequences().forEach(sequence -> sender.log.onDeleteSent(address, sequence));
+        }
+        Content content = consumePayload(message);
+        if (content == null) {
+            // As in the real transport, a message without a payload does not wait behind those with one.
+            transmit(sender, receiver, message, null);
+            return;
+        }
+        long startNanos = sender.egress.enqueue(content.length())
+                - Durations.getTransferNanos(content.length(), sender.egress.bytesPerSecond);
+        queue.schedule(
+                startNanos,
+                () -> queue.schedule(
+                        receiver.ingress.enqueue(content.length()),
+                        () -> transmit(sender, receiver, message, content)));
+    }
+
+    private void transmit(
+            SimulatedNode sender, SimulatedNode receiver, PeerMessage message, @Nullable Content content) {
+        boolean sameMachine = sender.info.machineId().equals(receiver.info.machineId());
+        if ((!sameMachine && (sender.sendingBlocked || receiver.receivingBlocked))
+                || queue.drawChance(lossProbability)) {
+            return;
+        }
+        Runnable delivery = () -> deliver(sender, receiver, message, content);
+        queue.schedule(queue.drawScale(MIN_LATENCY_NANOS, maxLatencyNanos) + sender.extraLatencyNanos, delivery);
+        if (queue.drawChance(duplicateProbability)) {
+            queue.schedule(queue.drawScale(MIN_LATENCY_NANOS, 8 * Durations.SECOND), delivery);
+        }
+    }
+
+    private static void deliver(
+            SimulatedNode sender, SimulatedNode receiver, PeerMessage message, @Nullable Content content) {
+        if (receiver.process.isAlive()) {
+            receiver.execute(core -> core.getPeerListener()
+                    .onMessage(
+                            sender.info,
+                            content == null ? message : withPayload(message, receiver.process.createPayload(content))));
+        } else {
+            sender.execute(core -> core.getPeerListener().onDisconnect(receiver.info.address()));
+        }
+    }
+
+    private static @Nullable Content consumePayload(PeerMessage message) {
+        if (message instanceof PeerMessage.Put put) {
+            return SimulatedProcess.consume(put.data());
+        }
+        return message instanceof PeerMessage.GetReply reply ? SimulatedProcess.consume(reply.data()) : null;
+    }
+
+    private static PeerMessage withPayload(PeerMessage message, Payload data) {
+        if (message instanceof PeerMessage.Put put) {
+            return new PeerMessage.Put(
+                    put.requestId(),
+                    put.ownerId(),
+                    put.sequence(),
+                    put.target(),
+                    put.leaseMillis(),
+                    put.checksum(),
+                    data);
+        }
+        PeerMessage.GetReply reply = (PeerMessage.GetReply) message;
+        return new PeerMessage.GetReply(reply.requestId(), reply.load(), data);
+    }
+}

@@ -1,0 +1,116 @@
+package io.spongepool.simulator.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.NodeCore;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.port.Environment;
+import io.spongepool.core.port.EventLog;
+import io.spongepool.core.status.NodeStatus;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's durable state, links and current process, which runs the production {@link NodeCore}. */
+public final class SimulatedNode implements EventLog {
+    /** The sizes of a node's pool and disk, and the disk's rate. */
+    public record Hardware(long poolBytes, long diskBytes, long diskRate) {}
+
+    private static final boolean TRACE = Boolean.getBoolean("spongepool.trace");
+
+    public final EventQueue queue;
+    public final NodeInfo info;
+    public final CoreSettings settings;
+    public final Hardware hardware;
+    public final SimulatedMemory localMemory;
+    public final SimulatedMemory lentMemory;
+    public final SimulatedDisk disk;
+    public final SimulatedLog log;
+    public final Traffic traffic = new Traffic();
+
+    /** The live tasks by process id, each with what it does when the node has restarted. */
+    public final Map<Long, Runnable> tasks = new LinkedHashMap<>();
+
+    public SimulatedProcess process;
+    public boolean sendingBlocked;
+    public boolean receivingBlocked;
+    public long extraLatencyNanos;
+
+    /** Until when this node's own failure excuses its tasks' errors. */
+    public long excusedUntilNanos = Durations.NEVER;
+
+    final RateQueue egress;
+    final RateQueue ingress;
+    private final SimulatedNetwork network;
+    private @Nullable NodeCore core;
+
+    public SimulatedNode(
+            EventQueue queue, SimulatedNetwork network, NodeInfo info, CoreSettings settings, Hardware hardware) {
+        this.queue = queue;
+        this.network = network;
+        this.info = info;
+        this.settings = settings;
+        this.hardware = hardware;
+        this.localMemory = new SimulatedMemory(this, hardware.poolBytes() + settings.getStagingBytes());
+        this.lentMemory = new SimulatedMemory(this, hardware.poolBytes());
+        this.disk = new SimulatedDisk(this, hardware.diskBytes(), new RateQueue(queue, hardware.diskRate()));
+        this.log = new SimulatedLog(this);
+        this.egress = new RateQueue(queue, settings.getLinkBytesPerSecond());
+        this.ingress = new RateQueue(queue, settings.getLinkBytesPerSecond());
+        this.process = new SimulatedProcess(queue);
+        network.nodes.put(info.address(), this);
+    }
+
+    public void start() {
+        process = new SimulatedProcess(queue);
+        core = new NodeCore(
+                info,
+                settings,
+                new Environment(
+                        process,
+                        queue.random.split(),
+                        (address, message) -> network.send(this, address, message),
+                        localMemory,
+                        lentMemory,
+                        disk,
+                        log,
+                        process,
+                        (processId, startTime) -> tasks.containsKey(processId),
+                        this));
+        core.start();
+        core.getAdminService().setPoolLimit(hardware.poolBytes());
+        List.copyOf(tasks.values()).forEach(Runnable::run);
+    }
+
+    public void kill() {
+        process.kill();
+        lentMemory.erase();
+    }
+
+    /** Runs {@code action} on the current process's executor, unless the process dies first. */
+    public void execute(Consumer<NodeCore> action) {
+        NodeCore current = requireNonNull(core);
+        process.schedule(0, () -> action.accept(current));
+    }
+
+    public NodeStatus getStatus() {
+        return requireNonNull(core).getAdminService().getStatus();
+    }
+
+    @Override
+    public void info(String message) {
+        if (TRACE) {
+            System.err.printf(Locale.ROOT, "%9.3f %s: %s%n", queue.getNanos() / 1e9, info.address(), message);
+        }
+    }
+
+    @Override
+    public void warn(String message) {
+        info(message);
+    }
+}

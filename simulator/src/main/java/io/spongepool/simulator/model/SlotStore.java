@@ -1,0 +1,118 @@
+package io.spongepool.simulator.model;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.ChunkStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Slots whose addresses are reused at once, so that a stale address yields another chunk's bytes. */
+public abstract class SlotStore implements ChunkStore {
+    static final class Slot {
+        final int capacity;
+        Content content;
+        boolean restored;
+
+        Slot(int capacity, Content content) {
+            this.capacity = capacity;
+            this.content = content;
+        }
+    }
+
+    final SimulatedNode node;
+    private final NavigableMap<Long, Slot> slots = new TreeMap<>();
+    private final Deque<Long> freeAddresses = new ArrayDeque<>();
+
+    /** The addresses that the node's log names as locations of its own chunks. */
+    final Set<Long> committedAddresses = new HashSet<>();
+
+    private long nextAddress;
+    private long usedBytes;
+    private long lastFreeNanos = Durations.NEVER;
+
+    SlotStore(SimulatedNode node) {
+        this.node = node;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
+    public long getLastFreeNanos() {
+        return lastFreeNanos;
+    }
+
+    /** Changes one byte in each slot, with the given probability. */
+    public void corruptSlots(double probability) {
+        for (Slot slot : slots.values()) {
+            if (node.queue.drawChance(probability)) {
+                slot.content = slot.content.flipByte(node.queue.random);
+            }
+        }
+    }
+
+    public void erase() {
+        List.copyOf(slots.keySet()).forEach(this::removeSlot);
+    }
+
+    @Override
+    public void free(long address, int capacity) {
+        Violation.check(
+                getSlot(address).capacity == capacity, "Accounting: slot {0} is freed with another capacity", address);
+        Violation.check(!committedAddresses.contains(address), "P6: slot {0} is freed while the log names it", address);
+        removeSlot(address);
+    }
+
+    @Override
+    public boolean restore(long address, int capacity) {
+        Slot slot = slots.get(address);
+        if (slot != null) {
+            Violation.check(
+                    !slot.restored && slot.capacity == capacity,
+                    "P6: the log names slot {0} twice or after its reuse",
+                    address);
+            slot.restored = true;
+        }
+        return slot != null;
+    }
+
+    @Override
+    public void finishRestore() {
+        slots.keySet().stream()
+                .filter(address -> !getSlot(address).restored)
+                .toList()
+                .forEach(this::removeSlot);
+        slots.values().forEach(slot -> slot.restored = false);
+    }
+
+    long allocate(Content content, int capacity) {
+        Violation.check(
+                content.length() > 0 && content.length() <= capacity,
+                "Accounting: {0} bytes do not fit a slot of {1}",
+                content.length(),
+                capacity);
+        long address = freeAddresses.isEmpty() ? nextAddress++ : freeAddresses.pop();
+        slots.put(address, new Slot(capacity, content));
+        usedBytes += capacity;
+        return address;
+    }
+
+    Slot getSlot(long address) {
+        Slot slot = slots.get(address);
+        if (slot == null) {
+            throw new Violation("Accounting: slot " + address + " is used after it was freed");
+        }
+        return slot;
+    }
+
+    private void removeSlot(long address) {
+        usedBytes -= getSlot(address).capacity;
+        slots.remove(address);
+        freeAddresses.push(address);
+        lastFreeNanos = node.queue.getNanos();
+    }
+}

@@ -1,0 +1,16 @@
+package io.spongepool.simulator.model;
+
+/** A broken promise or invariant. The message starts with its name. */
+public final class Violation extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public Violation(String message) {
+        super(message);
+    }
+
+    public static void check(boolean condition, String format, Object... arguments) {
+        if (!condition) {
+            throw new Violation(java.text.MessageFormat.format(format, arguments));
+        }
+    }
+}

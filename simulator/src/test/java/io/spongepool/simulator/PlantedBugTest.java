@@ -1,0 +1,75 @@
+package io.spongepool.simulator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.lang.reflect.Method;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Shows that the simulator's checks can fail. */
+class PlantedBugTest {
+    private static final int MAX_SEED_COUNT = 3000;
+
+    static Stream<Arguments> listBugs() {
+        return Stream.of(
+                arguments(
+                        "no rebuild from parity",
+                        "P1",
+                        new Mutation("owner/Rebuilder", "if (inputs.isEmpty())", "if (range.length() > 0)")),
+                arguments(
+                        "a read at the wrong offset",
+                        "P2",
+                        new Mutation("holder/Holder", "store.read(copy, get.offset(),", "store.read(copy, 0,")),
+                arguments(
+                        "owners ignore evictions, and so does the lender",
+                        "P3",
+                        new Mutation("holder/Reclaimer", "if (draining || getExcessBytes() > 0)", "if (draining)")),
+                arguments(
+                        "busy counts as full",
+                        "P4",
+                        new Mutation(
+                                "owner/Owner",
+                                "repairer.startRepairs();",
+                                "repairer.startRepairs(); if (appends.isBlocked()) { appends.refuseBlockedAppends(\"busy\"); }")),
+                arguments("leases never expire", "P5", new Mutation("holder/Holder", "leases.expireLeases();", "")),
+                arguments(
+                        "appends are not logged",
+                        "P6",
+                        new Mutation("owner/StagingWrite", "context.appendRecord(file.toRecord(changedChunks));", "")),
+                arguments(
+                        "reconciliation covers unresolved puts",
+                        "P1",
+                        new Mutation(
+                                "owner/LeaseRenewer",
+                                ": holder.unresolvedSequences.first()",
+                                ": identity.peekSequence()")),
+                arguments(
+                        "moves in flight do not occupy a machine",
+                        "P1: two members",
+                        new Mutation("owner/Stripe", "machines.addAll(member.move.destinationMachines);", "")));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listBugs")
+    void catchesBug(String name, String expectedViolation, Mutation mutation, @TempDir Path directory)
+            throws Exception {
+        try (URLClassLoader loader = mutation.compile(directory)) {
+            Method run = loader.loadClass(SeededSimulation.class.getName()).getMethod("run", long.class);
+            assertThatThrownBy(
+                            () -> {
+                                for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
+                                    run.invoke(null, seed);
+                                }
+                            },
+                            name)
+                    .cause()
+                    .hasMessageStartingWith(expectedViolation);
+        }
+    }
+}
