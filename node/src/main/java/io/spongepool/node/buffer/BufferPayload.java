@@ -2,9 +2,10 @@ package io.spongepool.node.buffer;
 
 import io.netty.buffer.ByteBuf;
 import io.spongepool.core.api.Payload;
+import java.nio.ByteBuffer;
 
 /** A payload over the readable bytes of a Netty buffer. It owns one reference count. */
-public final class BufferPayload implements Payload {
+public final class BufferPayload implements CopyablePayload {
     private final ByteBuf buffer;
     private final int length;
     private boolean released;
@@ -30,6 +31,11 @@ public final class BufferPayload implements Payload {
         checkNotReleased();
         return new BufferPayload(
                 buffer.slice(buffer.readerIndex() + offset, length).retain());
+    }
+
+    @Override
+    public void copyTo(ByteBuffer target) {
+        buffer.getBytes(buffer.readerIndex(), target);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.spongepool.node.storage;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.spongepool.core.api.Callback;
@@ -10,6 +9,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.ChunkStore;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.buffer.CopyablePayload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -131,8 +131,7 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     }
 
     private void copyAndRelease(Payload data, long address) {
-        ByteBuf source = BufferPayload.unwrap(data);
-        source.getBytes(source.readerIndex(), segments.slice(address, data.length()));
+        ((CopyablePayload) data).copyTo(segments.slice(address, data.length()));
         data.release();
     }
 

@@ -1,0 +1,96 @@
+package io.spongepool.client;
+
+import io.spongepool.protocol.ErrorCode;
+import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.WireText;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/**
+ * Queries and controls the local node. Any user may query it. The other methods throw {@link
+ * java.nio.file.AccessDeniedException} unless the caller is root, the node's user or a configured administrator.
+ *
+ * <p>Thread-safe. Each call blocks for one round trip. A client does not reconnect: after a {@link
+ * NodeUnavailableException}, open a new one.
+ */
+public final class AdminClient implements Closeable {
+    private static final int REPLY_TIMEOUT_MILLIS = 30_000;
+
+    private final NodeConnection connection;
+
+    private AdminClient(NodeConnection connection) {
+        this.connection = connection;
+    }
+
+    /**
+     * Connects to the node at {@code socket}.
+     *
+     * @throws NodeUnavailableException at once if no node listens, or after 5 seconds if it does not answer
+     */
+    public static AdminClient open(Path socket) throws IOException {
+        AdminClient client = new AdminClient(new NodeConnection(socket));
+        client.sendRequest(new Request(MessageType.PING));
+        client.connection.setTimeoutMillis(REPLY_TIMEOUT_MILLIS);
+        return client;
+    }
+
+    /** Returns the node's default status report as JSON. */
+    public String getStatus() throws IOException {
+        return getStatus("");
+    }
+
+    /** Returns the status report named {@code view} as JSON. */
+    public String getStatus(String view) throws IOException {
+        return WireText.decodeText(sendCommand(MessageType.GET_STATUS, WireText.encodeName("view", view), 0));
+    }
+
+    /** Limits lent memory and starts evicting the excess. {@link Long#MAX_VALUE} restores the automatic limit. */
+    public void setLendLimit(long bytes) throws IOException {
+        sendCommand(MessageType.SET_LEND_LIMIT, new byte[0], bytes);
+    }
+
+    /** Starts moving all held chunks to other nodes. */
+    public void drain() throws IOException {
+        sendRequest(new Request(MessageType.DRAIN));
+    }
+
+    /** Ends the sessions that were opened with {@code containerId} in {@code CONTAINER_ID}. */
+    public void closeContainerSessions(String containerId) throws IOException {
+        sendCommand(MessageType.CLOSE_CONTAINER_SESSIONS, WireText.encodeName("containerId", containerId), 0);
+    }
+
+    /** Announces that a container is about to use {@code bytes} of the machine's memory. */
+    public void reserveMemory(String containerId, long bytes) throws IOException {
+        sendCommand(MessageType.RESERVE_MEMORY, WireText.encodeName("containerId", containerId), bytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        connection.lock.lock();
+        try {
+            connection.terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, "The admin client is closed"));
+        } finally {
+            connection.lock.unlock();
+        }
+    }
+
+    ByteBuffer sendRequest(Request request) throws IOException {
+        connection.lock.lock();
+        try {
+            return connection.awaitReply(request);
+        } finally {
+            connection.lock.unlock();
+        }
+    }
+
+    private ByteBuffer sendCommand(MessageType type, byte[] name, long bytes) throws IOException {
+        if (bytes < 0) {
+            throw new IllegalArgumentException("bytes must not be negative: " + bytes);
+        }
+        Request request = new Request(type, ByteBuffer.wrap(name));
+        request.offset = bytes;
+        return sendRequest(request);
+    }
+}

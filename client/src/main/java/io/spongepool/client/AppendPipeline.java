@@ -1,0 +1,237 @@
+package io.spongepool.client;
+
+import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolLimits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Fills one file's buffers with checksummed blocks and sends them as appends. Guarded by the session's lock. */
+final class AppendPipeline implements BufferPool.Holder {
+    /** Sizes double from here, so that the node copies the start of a short file while the task produces the rest. */
+    private static final int INITIAL_APPEND_BYTES = 256 << 10;
+
+    private final SpillFile file;
+    private final SpillSession session;
+    private final NodeConnection connection;
+    private final CRC32C checksum = new CRC32C();
+    private @Nullable TransferBuffer currentBuffer;
+    private long submittedOffset;
+    private long bufferEndOffset;
+    private long acknowledgedOffset;
+    private int pendingCount;
+    private @Nullable RequestFailure firstFailure;
+    private boolean failureReported;
+
+    AppendPipeline(SpillFile file) {
+        this.file = file;
+        this.session = file.session;
+        this.connection = session.connection;
+        session.blockFormat.startChecksum(checksum, file.id, 0);
+    }
+
+    /** Appends a range of {@code array}. */
+    void writeBytes(byte[] array, int index, int length) throws IOException {
+        checkWritable();
+        for (int endIndex = index + length; index < endIndex; ) {
+            ByteBuffer target = awaitBuffer();
+            int count = Math.min(endIndex - index, BlockFormat.getRemainingPayloadBytes(file.endOffset));
+            target.put(getBufferedBytes(), array, index, count);
+            checksum.update(array, index, count);
+            index += count;
+            advanceOffset(target, count);
+        }
+    }
+
+    /** Appends the remaining bytes of {@code source}. */
+    void writeBytes(ByteBuffer source) throws IOException {
+        checkWritable();
+        for (int limit = source.limit(); source.hasRemaining(); ) {
+            ByteBuffer target = awaitBuffer();
+            int count = Math.min(source.remaining(), BlockFormat.getRemainingPayloadBytes(file.endOffset));
+            target.put(getBufferedBytes(), source, source.position(), count);
+            checksum.update(source.limit(source.position() + count));
+            source.limit(limit);
+            advanceOffset(target, count);
+        }
+    }
+
+    /** Waits until all bytes are acknowledged. */
+    void awaitAcknowledgment() throws IOException {
+        checkWritable();
+        awaitAppends(0);
+        checkWritable();
+    }
+
+    /** Seals the file, after a failure at its acknowledged length. Throws that failure unless a call already has. */
+    void sealFile() throws IOException {
+        if (file.state == SpillFile.State.DELETED || (failureReported && !connection.isUsable())) {
+            return;
+        }
+        file.checkUsable();
+        awaitAppends(FrameHeader.SEAL);
+        RequestFailure writeFailure = firstFailure;
+        if (writeFailure != null) {
+            firstFailure = null;
+            awaitAppends(FrameHeader.SEAL);
+        }
+        unregisterHolder();
+        checkWritable();
+        file.state = SpillFile.State.SEALED;
+        if (writeFailure != null && !failureReported) {
+            throw writeFailure.toException();
+        }
+    }
+
+    @Override
+    public boolean evictBuffers() {
+        if (file.state == SpillFile.State.DELETED) {
+            discardBuffer();
+        } else if (!trySubmitAppend(0)) {
+            return false;
+        }
+        unregisterHolder();
+        return true;
+    }
+
+    private int getBufferedBytes() {
+        return (int) (file.endOffset - submittedOffset);
+    }
+
+    private void advanceOffset(ByteBuffer target, int count) throws IOException {
+        file.endOffset += count;
+        if (BlockFormat.getRemainingPayloadBytes(file.endOffset) == 0) {
+            target.putInt(getBufferedBytes(), (int) checksum.getValue());
+            file.endOffset += Integer.BYTES;
+            session.blockFormat.startChecksum(checksum, file.id, file.endOffset);
+            if (file.endOffset == bufferEndOffset) {
+                awaitSubmission(0);
+                connection.awaitSent();
+                checkWritable();
+            }
+        }
+    }
+
+    /** Returns a buffer with room for the rest of the current block. */
+    private ByteBuffer awaitBuffer() throws IOException {
+        while (currentBuffer == null || file.endOffset == bufferEndOffset) {
+            if (!trySubmitAppend(0) || !tryAllocateBuffer()) {
+                connection.awaitProgress();
+                checkWritable();
+            }
+        }
+        return currentBuffer.bytes;
+    }
+
+    private boolean tryAllocateBuffer() {
+        file.bufferHolders.add(this);
+        int maxBytes = Math.min(session.appendPool.registerHolder(this), ProtocolLimits.MAX_TRANSFER_BYTES);
+        int size = Integer.highestOneBit((int)
+                Math.max(BlockFormat.BLOCK_BYTES, Math.min(maxBytes, Math.max(INITIAL_APPEND_BYTES, file.endOffset))));
+        // Waiting for the window before filling keeps a single stream within the shared part of the pool.
+        if (!connection.hasWindow(MessageType.APPEND, size)) {
+            return false;
+        }
+        do {
+            currentBuffer = session.appendPool.allocateBuffer(size);
+        } while (currentBuffer == null && session.appendPool.evictHolder(this));
+        // An aligned end is a block boundary, and keeps appends from spanning the node's chunks.
+        bufferEndOffset = (file.endOffset + size) & -size;
+        return currentBuffer != null;
+    }
+
+    private void awaitAppends(int flags) throws IOException {
+        awaitSubmission(flags);
+        while (pendingCount > 0) {
+            connection.awaitProgress();
+        }
+        file.checkUsable();
+    }
+
+    private void awaitSubmission(int flags) throws IOException {
+        while (!trySubmitAppend(flags)) {
+            connection.awaitProgress();
+            file.checkUsable();
+        }
+    }
+
+    /** Queues the buffered bytes, if any, and returns false if the window has no room for them. */
+    private boolean trySubmitAppend(int flags) {
+        // An empty file needs nothing from the node.
+        if (firstFailure != null || file.endOffset == 0 || (currentBuffer == null && flags == 0)) {
+            return true;
+        }
+        if (!connection.hasWindow(MessageType.APPEND, getBufferedBytes())) {
+            return false;
+        }
+        session.submitTransfer(new AppendRequest(flags));
+        currentBuffer = null;
+        submittedOffset = file.endOffset;
+        file.submitted = true;
+        pendingCount++;
+        return true;
+    }
+
+    private void checkWritable() throws IOException {
+        failureReported |= firstFailure != null;
+        file.checkUsable();
+        if (firstFailure != null) {
+            throw firstFailure.toException();
+        }
+    }
+
+    private void discardBuffer() {
+        if (currentBuffer != null) {
+            session.appendPool.releaseBuffer(currentBuffer);
+            currentBuffer = null;
+        }
+    }
+
+    private void unregisterHolder() {
+        session.appendPool.removeHolder(this);
+        file.bufferHolders.remove(this);
+    }
+
+    private final class AppendRequest extends Request {
+        private final int endChecksum = (int) checksum.getValue();
+
+        AppendRequest(int appendFlags) {
+            super(MessageType.APPEND);
+            flags = appendFlags;
+            fileId = file.id;
+            offset = submittedOffset;
+            length = getBufferedBytes();
+            buffer = currentBuffer;
+        }
+
+        /** The replay of a first append would create a deleted file again. */
+        @Override
+        boolean isReplayable() {
+            return file.state != SpillFile.State.DELETED;
+        }
+
+        @Override
+        void onComplete() {
+            pendingCount--;
+            if (buffer != null) {
+                session.appendPool.releaseBuffer(buffer);
+            }
+            if (firstFailure != null) {
+                return;
+            }
+            if (failure != null) {
+                firstFailure = failure;
+                discardBuffer();
+                submittedOffset = acknowledgedOffset;
+                file.endOffset = acknowledgedOffset;
+            } else if (offset + length > acknowledgedOffset) {
+                session.acknowledgedBytes +=
+                        BlockFormat.toPosition(offset + length) - BlockFormat.toPosition(acknowledgedOffset);
+                acknowledgedOffset = offset + length;
+                file.tailChecksum = endChecksum;
+            }
+        }
+    }
+}

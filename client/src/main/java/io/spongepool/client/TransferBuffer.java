@@ -1,0 +1,20 @@
+package io.spongepool.client;
+
+import java.nio.ByteBuffer;
+
+/** A range of a {@link BufferPool}. The pool may replace {@link #bytes} whenever the session's lock is released. */
+final class TransferBuffer {
+    final BufferPool pool;
+    final int poolOffset;
+    final int capacity;
+    ByteBuffer bytes;
+    boolean shared;
+
+    TransferBuffer(BufferPool pool, int poolOffset, ByteBuffer bytes, boolean shared) {
+        this.pool = pool;
+        this.poolOffset = poolOffset;
+        this.capacity = bytes.capacity();
+        this.bytes = bytes;
+        this.shared = shared;
+    }
+}

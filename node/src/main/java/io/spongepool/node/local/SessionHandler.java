@@ -1,0 +1,143 @@
+package io.spongepool.node.local;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.api.ReadMode;
+import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.api.SpillService;
+import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.ErrorCode;
+import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.SessionId;
+import io.spongepool.protocol.SessionReply;
+import io.spongepool.protocol.SessionRequest;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one connection's requests to the session that it has authenticated. Use it only on the core executor. */
+final class SessionHandler {
+    private final ClientIdentity client;
+    private final SpillService service;
+    private final Map<SessionId, SessionHandler> attachments;
+    private final ReplyWriter replies;
+    private @Nullable SessionId sessionId;
+
+    SessionHandler(ClientIdentity client, ServerContext server, ReplyWriter replies) {
+        this.client = client;
+        this.service = server.spillService();
+        this.attachments = server.attachments();
+        this.replies = replies;
+    }
+
+    /** Serves OPEN_SESSION and ATTACH_SESSION. The service answers both at once, before a pipelined request arrives. */
+    void attachSession(FrameHeader request, SessionRequest identity) {
+        if (sessionId != null) {
+            replies.sendError(request, ErrorCode.INVALID_REQUEST, "The connection already has session " + sessionId);
+            return;
+        }
+        Callback<SessionStatus> callback = createCallback(request, status -> {
+            sessionId = identity.id();
+            SessionHandler previous = attachments.put(sessionId, this);
+            if (previous != null) {
+                // Its late requests must not be applied after those of this connection.
+                previous.sessionId = null;
+                previous.replies.closeConnection();
+            }
+            sendStatus(request, status);
+        });
+        SessionDescriptor.Token token = new SessionDescriptor.Token(identity.tokenHigh(), identity.tokenLow());
+        if (request.type() == MessageType.ATTACH_SESSION) {
+            service.attachSession(identity.id(), token, client.userId(), callback);
+        } else {
+            service.openSession(
+                    new SessionDescriptor(
+                            identity.id(),
+                            token,
+                            identity.taskName(),
+                            identity.containerId(),
+                            client.userId(),
+                            client.processId(),
+                            client.processStartTime()),
+                    callback);
+        }
+    }
+
+    void detachSession() {
+        if (sessionId != null) {
+            attachments.remove(sessionId);
+            service.detachSession(sessionId);
+            sessionId = null;
+        }
+    }
+
+    /** Takes ownership of {@code data}. */
+    void appendBytes(FrameHeader request, Payload data) {
+        SessionId id = findSession(request);
+        if (id == null) {
+            data.release();
+        } else {
+            service.append(
+                    id,
+                    request.fileId(),
+                    request.offset(),
+                    data,
+                    request.hasFlag(FrameHeader.SEAL),
+                    createCallback(request, length -> replies.sendSuccess(request)));
+        }
+    }
+
+    void readBytes(FrameHeader request, @Nullable SharedMemory target) {
+        SessionId id = findSession(request);
+        if (id != null) {
+            ReadMode mode = request.hasFlag(FrameHeader.VERIFY)
+                    ? ReadMode.VERIFY
+                    : request.hasFlag(FrameHeader.RANDOM) ? ReadMode.RANDOM : ReadMode.SEQUENTIAL;
+            service.read(
+                    id,
+                    request.fileId(),
+                    request.offset(),
+                    request.length(),
+                    mode,
+                    createCallback(request, parts -> replies.sendFileBytes(request, parts, target)));
+        }
+    }
+
+    void deleteFile(FrameHeader request) {
+        SessionId id = findSession(request);
+        if (id != null) {
+            service.deleteFile(id, request.fileId());
+            replies.sendSuccess(request);
+        }
+    }
+
+    /** Serves GET_STATISTICS, and CLOSE_SESSION, which then ends the session. */
+    void reportStatistics(FrameHeader request) {
+        SessionId id = findSession(request);
+        if (id != null) {
+            service.getSessionStatus(id, createCallback(request, status -> {
+                if (request.type() == MessageType.CLOSE_SESSION) {
+                    service.closeSession(id);
+                }
+                sendStatus(request, status);
+            }));
+        }
+    }
+
+    /** Returns the connection's session, or refuses {@code request} and returns null. */
+    private @Nullable SessionId findSession(FrameHeader request) {
+        if (sessionId == null) {
+            replies.sendError(request, ErrorCode.ACCESS_DENIED, request.type() + " requires an open session");
+        }
+        return sessionId;
+    }
+
+    private void sendStatus(FrameHeader request, SessionStatus status) {
+        replies.sendSuccess(request, new SessionReply(status.writtenBytes(), status.processId() != 0).encode());
+    }
+
+    private <T> Callback<T> createCallback(FrameHeader request, Consumer<T> successHandler) {
+        return Callback.of(successHandler, failure -> replies.sendFailure(request, failure));
+    }
+}

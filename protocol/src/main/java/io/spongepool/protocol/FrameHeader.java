@@ -1,0 +1,87 @@
+package io.spongepool.protocol;
+
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+
+/**
+ * The fixed big-endian header of each request and reply. Fields that a type does not use are zero.
+ *
+ * @param bodyLength the number of bytes that follow on the socket
+ * @param offset a file offset, or the byte count of an administrative request
+ * @param length the number of file bytes to transfer
+ * @param sharedOffset where those bytes are in shared memory, if {@link #SHARED} is set
+ */
+public record FrameHeader(
+        MessageType type,
+        int flags,
+        int bodyLength,
+        long requestId,
+        long fileId,
+        long offset,
+        int length,
+        int sharedOffset) {
+    public static final int BYTES = 40;
+
+    /** The file bytes are in shared memory and not in the body. */
+    public static final int SHARED = 1;
+
+    /** The append is the file's last. */
+    public static final int SEAL = 2;
+
+    /** The node should not prefetch after this read. */
+    public static final int RANDOM = 4;
+
+    /** The read repeats one that had a checksum mismatch. */
+    public static final int VERIFY = 8;
+
+    public static FrameHeader createReply(MessageType type, int flags, int bodyLength, long requestId) {
+        return new FrameHeader(type, flags, bodyLength, requestId, 0, 0, 0, 0);
+    }
+
+    /** Consumes {@link #BYTES} bytes and checks each length against its limit. */
+    public static FrameHeader decode(ByteBuffer source) throws ProtocolException {
+        FrameHeader header = new FrameHeader(
+                MessageType.fromCode(source.getChar()),
+                source.getChar(),
+                source.getInt(),
+                source.getLong(),
+                source.getLong(),
+                source.getLong(),
+                source.getInt(),
+                source.getInt());
+        header.checkRange("bodyLength", header.bodyLength, header.type.maxBodyBytes);
+        header.checkRange("length", header.length, ProtocolLimits.MAX_TRANSFER_BYTES);
+        header.checkRange("offset", header.offset, Long.MAX_VALUE - header.length);
+        boolean append = header.type == MessageType.APPEND;
+        int areaBytes = append ? ProtocolLimits.APPEND_AREA_BYTES : ProtocolLimits.READ_AREA_BYTES;
+        header.checkRange("sharedOffset", header.sharedOffset, areaBytes - header.length);
+        if (append && header.bodyLength != (header.hasFlag(SHARED) ? 0 : header.length)) {
+            throw new ProtocolException("APPEND has bodyLength " + header.bodyLength + " but length " + header.length
+                    + " and flags " + header.flags);
+        }
+        return header;
+    }
+
+    /** Writes {@link #BYTES} bytes and returns {@code target}. */
+    public ByteBuffer encode(ByteBuffer target) {
+        return target.putChar((char) type.code)
+                .putChar((char) flags)
+                .putInt(bodyLength)
+                .putLong(requestId)
+                .putLong(fileId)
+                .putLong(offset)
+                .putInt(length)
+                .putInt(sharedOffset);
+    }
+
+    public boolean hasFlag(int flag) {
+        return (flags & flag) != 0;
+    }
+
+    private void checkRange(String fieldName, long value, long maxValue) throws ProtocolException {
+        if (value < 0 || value > maxValue) {
+            throw new ProtocolException(
+                    type + " has " + fieldName + " " + value + ", outside the range 0 to " + maxValue);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.spongepool.protocol;
+
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+
+/** The preamble that each side sends first: a magic number and its range of versions. Its layout never changes. */
+public final class ProtocolVersion {
+    public static final int PREAMBLE_BYTES = 8;
+
+    private static final int MAGIC = 0x53504743; // "SPGC"
+    private static final int MIN_VERSION = 1;
+    private static final int MAX_VERSION = 1;
+
+    private ProtocolVersion() {}
+
+    public static ByteBuffer encodePreamble() {
+        return ByteBuffer.allocate(PREAMBLE_BYTES)
+                .putInt(MAGIC)
+                .putChar((char) MIN_VERSION)
+                .putChar((char) MAX_VERSION)
+                .flip();
+    }
+
+    /** Consumes the other side's preamble and returns the highest common version. */
+    public static int negotiateVersion(ByteBuffer preamble) throws ProtocolException {
+        int magic = preamble.getInt();
+        int minVersion = preamble.getChar();
+        int maxVersion = preamble.getChar();
+        if (magic != MAGIC) {
+            throw new ProtocolException(
+                    "Magic number 0x" + Integer.toHexString(magic) + " is not that of the Spongepool client protocol");
+        }
+        int version = Math.min(maxVersion, MAX_VERSION);
+        if (version < Math.max(minVersion, MIN_VERSION)) {
+            throw new ProtocolException("Client protocol version mismatch: this process supports versions "
+                    + MIN_VERSION + " to " + MAX_VERSION + " and its peer " + minVersion + " to " + maxVersion
+                    + "; upgrade the older one");
+        }
+        return version;
+    }
+}
