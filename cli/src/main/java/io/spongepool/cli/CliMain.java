@@ -1,0 +1,84 @@
+package io.spongepool.cli;
+
+import io.spongepool.node.admin.Text;
+import io.spongepool.node.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands of {@code bin/spongepool} that need no JVM of their own. */
+@Command(
+        name = "spongepool",
+        description = "Cluster-wide spill files for batch jobs.",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        versionProvider = CliMain.VersionProvider.class,
+        subcommands = {
+            CliMain.DemoCommand.class,
+            ClusterCommand.class,
+            InitCommand.class,
+            CliMain.NodeCommand.class,
+            StatusCommand.class,
+            ReclaimCommand.class,
+            LendCommand.class,
+            DrainCommand.class,
+            CredentialsCommand.class,
+            CliMain.ClassPathCommand.class,
+            CliMain.BenchCommand.class,
+            CommandLine.HelpCommand.class
+        })
+public final class CliMain {
+    // The script runs these four itself. They are declared for the usage text and for errors in their arguments.
+
+    @Command(
+            name = "demo",
+            description = "Run a skewed Hadoop job on a local cluster, kill a lender and verify the output.")
+    static final class DemoCommand {}
+
+    @Command(name = "bench", description = "Run a benchmark scenario against local disk.")
+    static final class BenchCommand {}
+
+    @Command(name = "classpath", description = "Print the client's class path.")
+    static final class ClassPathCommand {}
+
+    @Command(name = "node", description = "Run one node in the foreground. SIGTERM stops it gracefully.")
+    static final class NodeCommand {
+        @Option(names = "--config", paramLabel = "FILE", description = "Default: ${DEFAULT-VALUE}")
+        Path configFile = Path.of(NodeConfig.DEFAULT_FILE);
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "spongepool "
+                        + Objects.requireNonNullElse(
+                                CliMain.class.getPackage().getImplementationVersion(), "(not packaged)")
+            };
+        }
+    }
+
+    private CliMain() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new CliMain())
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler(CliMain::reportError)
+                .execute(arguments));
+    }
+
+    private static int reportError(Exception error, CommandLine command, CommandLine.ParseResult parseResult)
+            throws Exception {
+        if (!(error instanceof IOException
+                || error instanceof UncheckedIOException
+                || error instanceof IllegalArgumentException)) {
+            throw error;
+        }
+        command.getErr().println("spongepool: " + Text.describeError(error));
+        return 1;
+    }
+}

@@ -1,0 +1,65 @@
+package io.spongepool.cli;
+
+import io.spongepool.node.config.NodeConfig;
+import io.spongepool.node.security.CredentialFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "credentials",
+        description = "Generate or rotate the TLS credentials. A rotation is prepare, activate and finish.")
+final class CredentialsCommand {
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "The value of tls.directory. Default: ${DEFAULT-VALUE}")
+    Path directory = Path.of(NodeConfig.DEFAULT_FILE).resolveSibling("tls");
+
+    @Command(name = "generate", description = "Generate credentials for a new cluster.")
+    void generateCredentials() throws IOException {
+        CredentialFiles.generate(directory);
+        System.out.println("Wrote " + directory);
+    }
+
+    @Command(name = "prepare", description = "Generate new credentials and trust them beside the old ones.")
+    void prepareRotation() throws IOException {
+        CredentialFiles.prepareRotation(directory);
+        completeStep("Then run 'spongepool credentials activate'.");
+    }
+
+    @Command(name = "activate", description = "Present the new credentials.")
+    void activateRotation() throws IOException {
+        CredentialFiles.activateRotation(directory);
+        completeStep("Then run 'spongepool credentials finish'.");
+    }
+
+    @Command(name = "finish", description = "Stop trusting the old credentials.")
+    void finishRotation() throws IOException {
+        CredentialFiles.finishRotation(directory);
+        completeStep("That completes the rotation.");
+    }
+
+    private void completeStep(String nextStep) throws IOException {
+        transferOwnership(directory, directory);
+        System.out.println("Copy " + directory + " to every worker and restart the nodes one at a time. " + nextStep);
+    }
+
+    /** Gives the private files to the owner of {@code reference}: the node could not read files that root wrote. */
+    static void transferOwnership(Path tlsDirectory, Path reference) throws IOException {
+        if (!System.getProperty("user.name").equals("root")) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(tlsDirectory.toRealPath(), 1)) {
+            for (Path path : paths.toList()) {
+                Files.setAttribute(path, "posix:owner", Files.getOwner(reference), LinkOption.NOFOLLOW_LINKS);
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package io.spongepool.cli;
+
+import io.spongepool.client.AdminClient;
+import io.spongepool.core.status.HolderState;
+import io.spongepool.node.admin.StatusReport;
+import io.spongepool.node.config.Units;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "reclaim", description = "Take lent memory back; its chunks move to disk. Undo it with 'lend auto'.")
+final class ReclaimCommand implements Callable<Integer> {
+    @Mixin
+    NodeConnection connection = new NodeConnection();
+
+    @Option(
+            names = "--keep",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Memory that may stay lent. Default: 0")
+    long keepBytes;
+
+    @Option(names = "--wait", description = "Show progress until the operating system has the memory back.")
+    boolean waitForEnd;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (AdminClient admin = connection.connect()) {
+            StatusReport.NodeRow before = NodeConnection.fetchNodeReport(admin).node();
+            // Setting a limit would end a drain, which releases all memory anyway.
+            boolean draining = before.state() == HolderState.DRAINING || before.state() == HolderState.DRAINED;
+            if (!draining) {
+                admin.setLendLimit(keepBytes);
+            }
+            if (!waitForEnd) {
+                System.out.println("Reclaiming " + Units.formatSize(Math.max(0, before.lentBytes() - keepBytes)));
+                return 0;
+            }
+            StatusReport.NodeRow after = ReleaseProgress.waitForEnd(
+                            admin, draining ? HolderState.DRAINING : HolderState.RECLAIMING)
+                    .node();
+            if (after.lentBytes() > keepBytes) {
+                throw new IOException("Another command ended the reclaim with " + Units.formatSize(after.lentBytes())
+                        + " still lent");
+            }
+            System.out.println("Reclaimed " + Units.formatSize(Math.max(0, before.lentBytes() - after.lentBytes()))
+                    + "; " + Units.formatSize(after.lentBytes()) + " is lent now");
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,136 @@
+package io.spongepool.cli;
+
+import static io.spongepool.cli.CommandResult.readOutput;
+import static io.spongepool.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.client.SpillSession;
+import io.spongepool.node.admin.StatusReport;
+import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands against one cluster of real processes, in which a task keeps a file on other nodes. */
+@Timeout(300)
+final class AdminCommandsTest {
+    private static final String TASK_NAME = "attempt <b>\"1\"</b>\033[2J";
+    private static final int FILE_MEBIBYTES = 96;
+
+    @TempDir
+    static Path directory;
+
+    private static LocalCluster cluster;
+    private SpillSession session;
+    private RandomFile file;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = LocalCluster.builder(directory)
+                .nodeCount(5)
+                .memoryBytes(128L << 20)
+                .setting(0, "memory.size", "0")
+                .setting("placement.strict-tier-order", "true")
+                .start();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void writeFile() throws IOException {
+        session = SpillSession.open(cluster.getNode(0).getSocket(), TASK_NAME);
+        file = RandomFile.create(session, 1, FILE_MEBIBYTES);
+    }
+
+    @AfterEach
+    void verifyFile() throws IOException {
+        try {
+            file.verifyContents();
+        } finally {
+            session.close();
+        }
+    }
+
+    @Test
+    void statusShowsTheClusterAndTheSession() throws Exception {
+        Path socket = cluster.getNode(0).getSocket();
+        assertThat(readOutput("status", "--socket", socket))
+                .contains("5 nodes on 5 machines, 1 session", "remote memory", "96 MiB", "</b>\\u001b[2J")
+                .doesNotContain("\033");
+        StatusReport report = StatusReport.fromJson(readOutput("status", "--json", "--socket", socket));
+        assertThat(report.cluster().storedBytes().getTotal()).isEqualTo((long) FILE_MEBIBYTES << 20);
+        assertThat(report.sessions())
+                .extracting(StatusReport.SessionRow::taskName)
+                .containsExactly(TASK_NAME);
+    }
+
+    @Test
+    void httpServerShowsTheSession() throws IOException {
+        try (InputStream metrics = cluster.getNode(0)
+                .getHttpUri()
+                .resolve("metrics")
+                .toURL()
+                .openConnection(Proxy.NO_PROXY)
+                .getInputStream()) {
+            assertThat(metrics).asString(StandardCharsets.UTF_8).contains("\nspongepool_sessions 1.0\n");
+        }
+    }
+
+    @Test
+    void reclaimReturnsMemoryAndLendOffersItAgain() throws Exception {
+        LocalNode lender = findLender();
+        assertThat(readOutput("reclaim", "--wait", "--socket", lender.getSocket()))
+                .contains("0 B is lent now");
+        assertThat(lender.getMetrics()).containsEntry("LENT_RESIDENT_BYTES", 0L).containsEntry("LEND_LIMIT_BYTES", 0L);
+        assertThat(readOutput("lend", "16", "MiB", "--socket", lender.getSocket()))
+                .contains("16 MiB");
+        assertThat(readOutput("lend", "auto", "--socket", lender.getSocket())).contains("128 MiB");
+    }
+
+    @Test
+    void drainMovesEveryChunkAndOutlastsAReclaim() throws Exception {
+        LocalNode lender = findLender();
+        assertThat(readOutput("drain", "--socket", lender.getSocket())).startsWith("Drained");
+        assertThat(lender.getMetric("HELD_CHUNKS")).isZero();
+        readOutput("reclaim", "--wait", "--socket", lender.getSocket());
+        assertThat(lender.getState()).isEqualTo("DRAINED");
+        lender.lend(Long.MAX_VALUE);
+    }
+
+    @Test
+    void secondNodeOnTheSameDirectoriesIsRefused() throws Exception {
+        LocalNode owner = cluster.getNode(0);
+        long processId = owner.getProcessId();
+        runCommand("node", "--config", owner.getConfigFile())
+                .assertFailure(owner.getMemoryDirectory().toString(), String.valueOf(processId));
+        assertThat(owner.getProcessId()).isEqualTo(processId);
+        assertThat(owner.getMetric("SESSIONS")).isOne();
+    }
+
+    @Test
+    void secondClusterInTheSameDirectoryIsRefused() throws Exception {
+        runCommand("cluster", "start", "--dir", directory).assertFailure("already running");
+    }
+
+    private static LocalNode findLender() throws IOException {
+        for (LocalNode node : cluster.getNodes()) {
+            if (node.getMetric("LENT_BYTES") > 0) {
+                return node;
+            }
+        }
+        throw new AssertionError("No node lends memory");
+    }
+}

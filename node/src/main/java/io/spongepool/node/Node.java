@@ -1,0 +1,218 @@
+package io.spongepool.node;
+
+import io.spongepool.core.NodeCore;
+import io.spongepool.core.api.AdminService;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.port.Environment;
+import io.spongepool.core.port.MemoryStore;
+import io.spongepool.core.status.Metric;
+import io.spongepool.node.admin.NodeAdminHandler;
+import io.spongepool.node.admin.NodeSnapshot;
+import io.spongepool.node.admin.StatusCollector;
+import io.spongepool.node.admin.StatusSource;
+import io.spongepool.node.admin.Text;
+import io.spongepool.node.buffer.NodeAllocator;
+import io.spongepool.node.config.ConfigException;
+import io.spongepool.node.config.NodeConfig;
+import io.spongepool.node.config.Settings;
+import io.spongepool.node.config.Units;
+import io.spongepool.node.http.StatusServer;
+import io.spongepool.node.local.LocalServer;
+import io.spongepool.node.local.LocalSettings;
+import io.spongepool.node.memory.OomScore;
+import io.spongepool.node.memory.PoolLimitController;
+import io.spongepool.node.memory.PoolSettings;
+import io.spongepool.node.metadata.MappedMetadataLog;
+import io.spongepool.node.os.ProcfsProcessMonitor;
+import io.spongepool.node.peer.PeerNetwork;
+import io.spongepool.node.peer.PeerSettings;
+import io.spongepool.node.runtime.CoreExecutor;
+import io.spongepool.node.security.Credentials;
+import io.spongepool.node.storage.DirectDiskStore;
+import io.spongepool.node.storage.DirectoryLock;
+import io.spongepool.node.storage.DiskSettings;
+import io.spongepool.node.storage.MappedMemoryStore;
+import io.spongepool.node.storage.ParityProcessor;
+import io.spongepool.node.storage.PayloadWorkers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects the state machines to storage, the network and the servers, and orders their start and stop. */
+final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration EVICTION_TIMEOUT = Duration.ofMinutes(2);
+    private static final long EVICTION_POLL_MILLIS = 20;
+
+    private final NodeConfig config;
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final CoreExecutor core;
+    private final AdminService admin;
+
+    /** Starts the node. After a failure the caller exits, which releases whatever was opened. */
+    Node(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
+        this.config = config;
+        StartupChecks.checkMachine(config);
+        Credentials credentials = config.get(Settings.TLS_ENABLED) ? loadCredentials(config) : null;
+        Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
+        register(DirectoryLock.acquire(memoryDirectory, config.get(Settings.DISK_DIRECTORIES)));
+        OomScore.preferThisProcess();
+
+        core = new CoreExecutor(fatalErrorHandler);
+        NodeAllocator allocator = new NodeAllocator();
+        PeerNetwork network = register(bindNetwork(credentials, allocator));
+        PayloadWorkers workers = new PayloadWorkers();
+        MemoryStore localMemory = MappedMemoryStore.openLocal(memoryDirectory, workers, core);
+        MemoryStore lentMemory = MappedMemoryStore.openLent(workers, core);
+        DirectDiskStore disk = DirectDiskStore.open(createDiskSettings(config), allocator, core);
+        NodeCore nodeCore = new NodeCore(
+                config.getNodeInfo(),
+                config,
+                new Environment(
+                        core,
+                        new SplittableRandom(new SecureRandom().nextLong()),
+                        network,
+                        localMemory,
+                        lentMemory,
+                        disk,
+                        MappedMetadataLog.open(memoryDirectory),
+                        new ParityProcessor(allocator, workers, core),
+                        new ProcfsProcessMonitor(),
+                        new OperatorLog()));
+        admin = nodeCore.getAdminService();
+        CompletableFuture.runAsync(nodeCore::start, core).join();
+
+        PoolLimitController poolLimit =
+                PoolLimitController.start(createPoolSettings(config), admin, localMemory, lentMemory, core);
+        network.start(nodeCore.getPeerListener());
+        StatusSource status = new StatusCollector(
+                admin,
+                core,
+                nodeStatus -> new NodeSnapshot(
+                        nodeStatus,
+                        network.getMetrics(),
+                        disk.listFailedDirectories(),
+                        credentials == null ? null : credentials.getExpiry()));
+        if (config.get(Settings.HTTP_PORT) != 0) {
+            register(StatusServer.start(config.resolveHttpAddress(), status));
+        }
+        register(LocalServer.start(
+                new LocalSettings(
+                        config.get(Settings.NODE_SOCKET),
+                        config.get(Settings.MEMORY_DIRECTORY),
+                        config.getAdminUserIds()),
+                nodeCore.getSpillService(),
+                new NodeAdminHandler(admin, core, status, poolLimit),
+                allocator,
+                core));
+        new IdleHeapTrimmer(core, admin).scheduleCheck();
+    }
+
+    /** Writes the pid file, which therefore also signals that the node is ready. */
+    void announceReady() throws IOException {
+        Optional<Path> pidFile = config.find(Settings.NODE_PID_FILE);
+        if (pidFile.isPresent()) {
+            Files.createDirectories(pidFile.get().getParent());
+            Path temporaryFile = Files.writeString(
+                    Path.of(pidFile.get() + ".tmp"), ProcessHandle.current().pid() + "\n");
+            Files.move(temporaryFile, pidFile.get(), StandardCopyOption.ATOMIC_MOVE);
+        }
+        NodeInfo self = config.getNodeInfo();
+        LOG.info(
+                "Node {} is ready: machine {}, rack {}, link {}/s, socket {}",
+                self.address(),
+                self.machineId(),
+                self.rack(),
+                Units.formatSize(config.getLinkBytesPerSecond()),
+                config.get(Settings.NODE_SOCKET));
+    }
+
+    /** Evicts lent memory and closes the servers. The stores need no flush, since they must survive SIGKILL too. */
+    void stopGracefully() throws Exception {
+        core.execute(admin::prepareStop);
+        LOG.info("Stopping; {} of lent memory to evict", Units.formatSize(fetchLentBytes()));
+        long startNanos = System.nanoTime();
+        while (fetchLentBytes() > 0) {
+            if (System.nanoTime() - startNanos > EVICTION_TIMEOUT.toNanos()) {
+                LOG.warn(
+                        "{} was not evicted in {} s; its owners will rebuild it from parity",
+                        Units.formatSize(fetchLentBytes()),
+                        EVICTION_TIMEOUT.toSeconds());
+                break;
+            }
+            Thread.sleep(EVICTION_POLL_MILLIS);
+        }
+        core.close();
+        Optional<Path> pidFile = config.find(Settings.NODE_PID_FILE);
+        if (pidFile.isPresent()) {
+            Files.deleteIfExists(pidFile.get());
+        }
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+        LOG.info("Stopped");
+    }
+
+    private long fetchLentBytes() {
+        return CompletableFuture.supplyAsync(admin::getStatus, core).join().get(Metric.LENT_BYTES);
+    }
+
+    private <T extends AutoCloseable> T register(T resource) {
+        resources.addFirst(resource);
+        return resource;
+    }
+
+    private PeerNetwork bindNetwork(@Nullable Credentials credentials, NodeAllocator allocator) throws ConfigException {
+        PeerSettings settings = createPeerSettings(config);
+        try {
+            return PeerNetwork.bind(config.getNodeInfo(), settings, credentials, allocator, core);
+        } catch (IOException e) {
+            throw new ConfigException(
+                    e.getMessage() + "; check " + Settings.NODE_PORT + " and " + Settings.NETWORK_BIND, e);
+        }
+    }
+
+    private static Credentials loadCredentials(NodeConfig config) throws ConfigException {
+        try {
+            return Credentials.load(config.getTlsDirectory());
+        } catch (IOException e) {
+            throw new ConfigException(Settings.TLS_DIRECTORY + ": " + Text.describeError(e), e);
+        }
+    }
+
+    private static PeerSettings createPeerSettings(NodeConfig config) throws ConfigException {
+        return new PeerSettings(
+                config.resolvePeerAddress(),
+                config.find(Settings.NETWORK_THREADS).orElse(0),
+                config.find(Settings.NETWORK_SEND_RATE).orElse(0L),
+                config.find(Settings.NETWORK_RECEIVE_RATE).orElse(0L),
+                config.get(Settings.NETWORK_COMPRESSION));
+    }
+
+    private static DiskSettings createDiskSettings(NodeConfig config) {
+        return new DiskSettings(
+                config.get(Settings.DISK_DIRECTORIES),
+                config.getLimit(Settings.DISK_SIZE),
+                config.get(Settings.DISK_RESERVE),
+                config.find(Settings.DISK_WRITE_RATE).orElse(0L));
+    }
+
+    private static PoolSettings createPoolSettings(NodeConfig config) {
+        return new PoolSettings(
+                config.getLimit(Settings.MEMORY_SIZE),
+                config.find(Settings.MEMORY_HEADROOM).orElse(PoolSettings.AUTOMATIC_HEADROOM),
+                config.getStagingBytes());
+    }
+}

@@ -1,0 +1,49 @@
+package io.spongepool.node;
+
+import io.spongepool.node.admin.Text;
+import io.spongepool.node.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The node process. Its only argument is the configuration file. */
+public final class NodeMain {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
+    private NodeMain() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> haltAfterError(error));
+        try {
+            Node node = new Node(
+                    NodeConfig.load(Path.of(arguments.length == 0 ? NodeConfig.DEFAULT_FILE : arguments[0])),
+                    NodeMain::haltAfterError);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndHalt(node), "spongepool-stop"));
+            node.announceReady();
+        } catch (IOException e) {
+            System.err.println("spongepool: " + Text.describeError(e));
+            System.exit(1);
+        }
+        Thread.currentThread().join();
+    }
+
+    /** Exits with code 0, where the JVM would report the signal. */
+    private static void stopAndHalt(Node node) {
+        try {
+            node.stopGracefully();
+            Runtime.getRuntime().halt(0);
+        } catch (Exception e) {
+            haltAfterError(e);
+        }
+    }
+
+    /** After an unexpected error the state in memory is suspect. A restart recovers from the metadata log. */
+    private static void haltAfterError(Throwable error) {
+        try {
+            LOG.error("Exiting after an unexpected error", error);
+        } finally {
+            Runtime.getRuntime().halt(70);
+        }
+    }
+}
