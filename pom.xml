@@ -28,6 +28,8 @@
     <maven.compiler.source>17</maven.compiler.source>
     <maven.compiler.target>17</maven.compiler.target>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Modules that applications depend on set this to false. -->
+    <skip.sources.and.javadoc>true</skip.sources.and.javadoc>
     <excluded.test.tags>long</excluded.test.tags>
     <netty.version>4.2.22.Final</netty.version>
     <slf4j.version>2.0.20</slf4j.version>
@@ -227,7 +229,7 @@
         <excluded.test.tags/>
       </properties>
     </profile>
-    <!-- Spotless, Error Prone and NullAway run unless -Dquick is given. -->
+    <!-- Spotless, Error Prone, NullAway and Javadoc run unless -Dquick is given. -->
     <profile>
       <id>lint</id>
       <activation>
@@ -274,6 +276,38 @@
                     <arg>${errorprone.options} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
                 </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.3.1</version>
+            <configuration>
+              <skipSource>${skip.sources.and.javadoc}</skipSource>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.11.2</version>
+            <configuration>
+              <skip>${skip.sources.and.javadoc}</skip>
+              <doclint>all,-missing</doclint>
+              <detectJavaApiLink>false</detectJavaApiLink>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <quiet>true</quiet>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
               </execution>
             </executions>
           </plugin>
