@@ -29,13 +29,13 @@ final class IdleHeapTrimmer {
         if (Runtime.getRuntime().totalMemory() >= trimmedHeapBytes + MIN_GROWTH_BYTES) {
             NodeStatus status = admin.getStatus();
             long trafficBytes = status.get(Metric.APPENDED_BYTES_TOTAL) + status.get(Metric.ADMITTED_BYTES_TOTAL);
-            if (trafficBytes == previousTrafficBytes
-                    && status.get(Metric.FILES) == 0
-                    && status.get(Metric.HELD_CHUNKS) == 0) {
+            boolean empty = status.get(Metric.FILES) == 0 && status.get(Metric.HELD_CHUNKS) == 0;
+            if (empty && trafficBytes == previousTrafficBytes) {
                 System.gc();
                 trimmedHeapBytes = Runtime.getRuntime().totalMemory();
             }
-            previousTrafficBytes = trafficBytes;
+            // Two empty checks in a row let the deletes finish first.
+            previousTrafficBytes = empty ? trafficBytes : -1;
         }
         scheduleCheck();
     }

@@ -78,7 +78,8 @@ public final class ConfigFile {
                     .newDecoder()
                     .decode(ByteBuffer.wrap(bytes))
                     .toString()
-                    .replace("\uFEFF", "");
+                    .replace("\uFEFF", "")
+                    .replace('\u00A0', ' ');
         } catch (CharacterCodingException e) {
             throw new ConfigException(file + " is not UTF-8 text; save it as UTF-8", e);
         }

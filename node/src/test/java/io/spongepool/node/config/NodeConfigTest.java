@@ -41,7 +41,7 @@ final class NodeConfigTest {
             strings = {
                 "memory.size=4g\ndisk.directories=/a,/disk b",
                 "\uFEFFmemory.size = 4 GiB \r\n\r\n  disk.directories = /a/, /disk b,\r\n",
-                "memory.size: \"4G\"\ndisk.directories=/a,\\\n  /disk b # two disks"
+                "memory.size:\u00A0\"4G\"\ndisk.directories=/a,\\\n  /disk b # two disks"
             })
     void readsEquivalentSpellings(String text) throws IOException {
         NodeConfig config = loadConfig(text);
