@@ -10,6 +10,10 @@
   <artifactId>spongepool-client</artifactId>
   <description>JDK-only client for spill files</description>
 
+  <properties>
+    <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.spongepool</groupId>

@@ -9,4 +9,8 @@
   </parent>
   <artifactId>spongepool-protocol</artifactId>
   <description>Wire format between a client and its node</description>
+
+  <properties>
+    <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
+  </properties>
 </project>

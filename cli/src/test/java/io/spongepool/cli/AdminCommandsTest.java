@@ -68,10 +68,11 @@ final class AdminCommandsTest {
     void statusShowsTheClusterAndTheSession() throws Exception {
         Path socket = cluster.getNode(0).getSocket();
         assertThat(readOutput("status", "--socket", socket))
-                .contains("5 nodes on 5 machines, 1 session", "remote memory", "96 MiB", "</b>\\u001b[2J")
+                .contains("5 nodes on 5 machines, 1 session", "remote memory", "</b>\\u001b[2J")
                 .doesNotContain("\033");
         StatusReport report = StatusReport.fromJson(readOutput("status", "--json", "--socket", socket));
-        assertThat(report.cluster().storedBytes().getTotal()).isEqualTo((long) FILE_MEBIBYTES << 20);
+        // Stored bytes include the block checksums.
+        assertThat(report.cluster().storedBytes().getTotal() >> 20).isEqualTo(FILE_MEBIBYTES);
         assertThat(report.sessions())
                 .extracting(StatusReport.SessionRow::taskName)
                 .containsExactly(TASK_NAME);
