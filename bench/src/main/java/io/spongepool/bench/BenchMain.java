@@ -1,0 +1,181 @@
+package io.spongepool.bench;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import io.spongepool.bench.report.Report;
+import io.spongepool.bench.run.BenchRun;
+import io.spongepool.bench.run.EngineJob;
+import io.spongepool.bench.run.RunResult;
+import io.spongepool.bench.scenario.Scenario;
+import io.spongepool.bench.scenario.ScenarioProperties;
+import io.spongepool.bench.scenario.Store;
+import io.spongepool.bench.testbed.Cleanup;
+import io.spongepool.bench.testbed.HostShare;
+import io.spongepool.bench.testbed.Testbed;
+import io.spongepool.node.config.Units;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code spongepool bench} command. */
+@Command(
+        name = "spongepool bench",
+        description = "Runs a scenario against Spongepool and its baseline.",
+        sortOptions = false)
+public final class BenchMain implements Callable<Integer> {
+    private static final Gson JSON = new GsonBuilder()
+            .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+            .serializeNulls()
+            .create();
+
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "SCENARIO",
+            description = "A built-in scenario or a file; with --merge, the hosts' result files.")
+    List<String> inputs = new ArrayList<>();
+
+    @Option(names = "--json", description = "Print one JSON object; the table goes to standard error.")
+    boolean json;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Override a key of the scenario.")
+    Map<String, String> overrides = new HashMap<>();
+
+    @Option(names = "--variant", split = ",", paramLabel = "NAME", description = "Run only these variants.")
+    List<String> variantNames = new ArrayList<>();
+
+    @Option(names = "--dir", description = "Where disk images and node directories go (default: ${DEFAULT-VALUE}).")
+    Path directory = Path.of("/var/tmp");
+
+    @Option(names = "--merge", description = "Combine the results that several hosts printed.")
+    boolean merge;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean help;
+
+    @ArgGroup(exclusive = false, heading = "To run this host's share of a scenario on several hosts:%n")
+    HostOptions hostOptions = new HostOptions();
+
+    static final class HostOptions {
+        @Option(
+                names = "--hosts",
+                required = true,
+                split = ",",
+                paramLabel = "HOST",
+                description = "All hosts, in the same order everywhere.")
+        List<String> hosts = new ArrayList<>();
+
+        @Option(names = "--host-index", required = true, description = "This host's position in --hosts, from 0.")
+        int index;
+
+        @Option(names = "--tls-dir", required = true, description = "Credentials that all hosts share.")
+        Path tlsDirectory = Path.of("");
+
+        @Option(names = "--start-at", required = true, description = "When tasks start, in seconds since the epoch.")
+        long startSeconds;
+
+        @Option(names = "--hold", required = true, description = "How long after the start the nodes keep running.")
+        String hold = "0s";
+
+        @Option(names = "--port", description = "The port of each host's first node (default: 9300).")
+        int port = 9300;
+    }
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new BenchMain())
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler((error, command, parsed) -> {
+                    System.err.println("spongepool bench: "
+                            + (error instanceof IllegalArgumentException ? error.getMessage() : error));
+                    return error instanceof IllegalArgumentException ? 2 : 1;
+                })
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<RunResult> results = merge ? readResults() : runScenario();
+        Report report = Report.create(results);
+        boolean partial = !hostOptions.hosts.isEmpty();
+        (json || partial ? System.err : System.out).println(report.formatTable());
+        if (json || partial) {
+            System.out.println(JSON.toJson(partial ? results : report));
+        }
+        return report.errors() + report.mismatches() == 0 ? 0 : 1;
+    }
+
+    private List<RunResult> readResults() throws IOException {
+        List<RunResult> results = new ArrayList<>();
+        for (String file : inputs) {
+            results.addAll(List.of(JSON.fromJson(Files.readString(Path.of(file)), RunResult[].class)));
+        }
+        return results;
+    }
+
+    private List<RunResult> runScenario() throws IOException, InterruptedException {
+        List<Scenario> scenarios = loadVariants();
+        HostShare share = new HostShare(
+                hostOptions.hosts,
+                hostOptions.index,
+                hostOptions.port,
+                hostOptions.tlsDirectory,
+                Instant.ofEpochSecond(hostOptions.startSeconds),
+                Units.parseDuration(hostOptions.hold));
+        if (share.isDistributed()
+                && (share.index() < 0 || share.index() >= share.hosts().size())) {
+            throw new IllegalArgumentException(
+                    "--host-index must be from 0 to " + (share.hosts().size() - 1));
+        }
+        if (share.isDistributed()
+                && (scenarios.size() > 1 || scenarios.get(0).stores().size() > 1)) {
+            throw new IllegalArgumentException(
+                    "With --hosts, select one run with --variant NAME and --set stores=STORE");
+        }
+        List<RunResult> results = new ArrayList<>();
+        try (Cleanup cleanup = Cleanup.createRoot()) {
+            EngineJob engineJob = new EngineJob(cleanup);
+            for (Scenario scenario : scenarios) {
+                for (Store store : scenario.stores()) {
+                    System.err.println("Running " + inputs.get(0) + " (" + scenario.variant() + ") on " + store);
+                    try (Cleanup scope = cleanup.createScope()) {
+                        results.add(new BenchRun(
+                                        new Testbed(scenario, share, directory.toAbsolutePath(), scope),
+                                        store,
+                                        engineJob)
+                                .run());
+                    }
+                }
+            }
+        }
+        return results;
+    }
+
+    private List<Scenario> loadVariants() throws IOException {
+        if (inputs.size() > 1) {
+            throw new IllegalArgumentException("Expected one scenario, but got " + inputs);
+        }
+        Map<String, ScenarioProperties> variants =
+                ScenarioProperties.load(inputs.get(0), overrides).expandVariants();
+        if (!variants.keySet().containsAll(variantNames)) {
+            throw new IllegalArgumentException("--variant must be one of " + variants.keySet());
+        }
+        return variants.entrySet().stream()
+                .filter(entry -> variantNames.isEmpty() || variantNames.contains(entry.getKey()))
+                .map(entry -> Scenario.parse(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+}

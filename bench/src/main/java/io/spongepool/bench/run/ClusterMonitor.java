@@ -1,0 +1,122 @@
+package io.spongepool.bench.run;
+
+import static java.util.Objects.requireNonNull;
+import io.spongepool.bench.scenario.NodeSpec;
+import io.spongepool.bench.testbed.Testbed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Samples the nodes during a run, and waits for their cleanup after it. */
+final class ClusterMonitor {
+    private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Nodes that a fault has made unavailable. */
+    final Set<NodeSpec> faultyNodes = ConcurrentHashMap.newKeySet();
+
+    private final Testbed testbed;
+    private final SpongepoolDeployment deployment;
+    private final RunRecorder recorder;
+    private final Map<NodeSpec, Map<String, Long>> latestMetrics = new HashMap<>();
+    private final Map<NodeSpec, Long> peakLentBytes = new HashMap<>();
+    private final Map<NodeSpec, Map<String, Long>> initialMetrics = new HashMap<>();
+private long peakTotalLentBytes;
+    private long degradedSinceNanos;
+
+    ClusterMonitor(Testbed testbed, SpongepoolDeployment deployment, RunRecorder recorder) {
+        this.testbed = testbed;
+        this.deployment = deployment;
+        this.recorder = recorder;
+    }
+
+    synchronized void sampleNodes() throws IOException {
+        long residentBytes = 0;
+        for (NodeSpec node : listHealthyNodes()) {
+            latestMetrics.put(node, deployment.getNode(node).getMetrics());
+            initialMetrics.putIfAbsent(node, requireNonNull(latestMetrics.get(node)));
+peakLentBytes.merge(node, getMetric(node, "LENT_BYTES"), Math::max);
+            residentBytes += HostUsage.readKibibyteField(
+                    Path.of("/proc/" + deployment.getNode(node).getProcessId() + "/status"), "VmRSS:");
+        }
+        recorder.residentBytes.add(residentBytes);
+        peakTotalLentBytes = Math.max(peakTotalLentBytes, sumMetric("LENT_BYTES"));
+        if (sumMetric("DEGRADED_STRIPES") == 0) {
+            degradedSinceNanos = System.nanoTime();
+        } else {
+            recorder.recordSecondsSince("degraded_seconds", degradedSinceNanos);
+        }
+    }
+
+    /** Returns the fullest lenders among {@code candidates}, and stops sampling them if they become unavailable. */
+    synchronized List<NodeSpec> selectTargets(List<NodeSpec> candidates, int count, boolean unavailable)
+            throws IOException {
+        sampleNodes();
+        List<NodeSpec> targets = listHealthyNodes().stream()
+                .filter(candidates::contains)
+                .sorted(Comparator.comparingLong(node -> -getMetric(node, "LENT_BYTES")))
+                .limit(count)
+                .toList();
+        recorder.recordMaximum("fault_target_lent_bytes", (double) targets.stream()
+                .mapToLong(node -> getMetric(node, "LENT_BYTES"))
+                .sum());
+        if (unavailable) {
+            faultyNodes.addAll(targets);
+        }
+        return targets;
+    }
+
+    synchronized void finish() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        sampleNodes();
+        while (sumMetric("HELD_CHUNKS") + sumMetric("SESSIONS") > 0) {
+            if (System.nanoTime() - startNanos > CLEANUP_TIMEOUT.toNanos()) {
+                recorder.errors.add(sumMetric("HELD_CHUNKS") + " chunks and " + sumMetric("SESSIONS")
+                        + " sessions remain " + CLEANUP_TIMEOUT.toSeconds() + " s after the last task");
+                break;
+            }
+            Thread.sleep(200);
+            sampleNodes();
+        }
+        recorder.recordSecondsSince("cleanup_seconds", startNanos);
+        recorder.totals.put("peak_lent_bytes", (double) peakTotalLentBytes);
+        if (peakTotalLentBytes < testbed.scenario.minLentBytes()) {
+            recorder.errors.add("Lent memory peaked at " + peakTotalLentBytes + " bytes, below min-lent");
+        }
+        for (NodeSpec node : testbed.nodes) {
+            long peakBytes = peakLentBytes.getOrDefault(node, 0L);
+            if (peakBytes > node.memoryBytes()) {
+                recorder.errors.add("Node " + node.index() + " lent " + peakBytes + " bytes, above its cap of "
+                        + node.memoryBytes());
+            }
+            Map<String, Long> counters = new TreeMap<>(latestMetrics.getOrDefault(node, Map.of()));
+            // Excludes the warm-up, unless a restart has reset the counter.
+initialMetrics.getOrDefault(node, Map.of()).forEach((name, initial) -> counters.merge(name, initial, (last, first) -> last >= first ? last - first : last));
+counters.entrySet().removeIf(entry -> !entry.getKey().endsWith("_TOTAL") || entry.getValue() == 0);
+            recorder.nodes.add(
+                    new RunResult.NodeResult(node.index(), node.group(), node.memoryBytes(), peakBytes, counters));
+        }
+    }
+
+    private List<NodeSpec> listHealthyNodes() {
+        return testbed.nodes.stream()
+                .filter(node -> !faultyNodes.contains(node))
+                .toList();
+    }
+
+    private long getMetric(NodeSpec node, String name) {
+        return latestMetrics.getOrDefault(node, Map.of()).getOrDefault(name, 0L);
+    }
+
+    private long sumMetric(String name) {
+        return listHealthyNodes().stream()
+                .mapToLong(node -> getMetric(node, name))
+                .sum();
+    }
+}

@@ -1,0 +1,10 @@
+package io.spongepool.bench.run;
+
+import io.spongepool.bench.scenario.NodeSpec;
+import java.util.List;
+
+/** A running store on a testbed. */
+public interface Deployment {
+    /** Returns what a task on {@code node} needs to reach the store. */
+    List<String> getAddresses(NodeSpec node);
+}

@@ -1,0 +1,43 @@
+package io.spongepool.bench.run;
+
+import io.spongepool.bench.scenario.Store;
+import io.spongepool.bench.task.TaskResult;
+import io.spongepool.bench.testbed.Testbed;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Collects the results of a run from several threads. */
+final class RunRecorder {
+    final List<TaskResult> tasks = Collections.synchronizedList(new ArrayList<>());
+    final List<RunResult.NodeResult> nodes = new CopyOnWriteArrayList<>();
+    final Map<String, Double> totals = new ConcurrentHashMap<>();
+    final List<Long> residentBytes = new CopyOnWriteArrayList<>();
+    final List<String> errors = new CopyOnWriteArrayList<>();
+    private final Map<String, Double> measurements = new ConcurrentHashMap<>();
+
+    void recordMaximum(String name, double value) {
+        measurements.merge(name, value, Math::max);
+    }
+
+    void recordSecondsSince(String name, long startNanos) {
+        recordMaximum(name, (System.nanoTime() - startNanos) / 1e9);
+    }
+
+    RunResult createResult(Testbed testbed, Store store) {
+        return new RunResult(
+                testbed.scenario.variant(),
+                testbed.scenario.headline(),
+                store,
+                tasks,
+                nodes,
+                measurements,
+                totals,
+                residentBytes,
+                errors,
+                List.copyOf(testbed.unenforcedLimits));
+    }
+}

@@ -1,0 +1,92 @@
+package io.spongepool.bench.run;
+
+import io.spongepool.bench.scenario.NodeSpec;
+import io.spongepool.bench.scenario.Scenario;
+import io.spongepool.bench.testbed.HostShare;
+import io.spongepool.bench.testbed.Testbed;
+import io.spongepool.bench.testbed.VirtualNetwork;
+import io.spongepool.node.cluster.ClusterBuilder;
+import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.config.Units;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Real node processes on a testbed. */
+final class SpongepoolDeployment implements Deployment {
+    private static final int SEED_COUNT = 3;
+
+    final LocalCluster cluster;
+    private final Testbed testbed;
+
+    SpongepoolDeployment(Testbed testbed) throws IOException {
+        this.testbed = testbed;
+        ClusterBuilder builder =
+                LocalCluster.builder(testbed.directory.resolve("cluster")).nodeCount(testbed.nodes.size());
+        for (NodeSpec node : testbed.nodes) {
+            int index = testbed.nodes.indexOf(node);
+            createSettings(testbed, node).forEach((key, value) -> builder.setting(index, key, value));
+            testbed.getNetwork()
+                    .ifPresent(network -> builder.commandPrefix(index, network.getCommandPrefix(node))
+                            .setting(index, "node.host", VirtualNetwork.getAddress(node)));
+        }
+        // Registered first, since an interrupted start leaves processes too.
+        testbed.cleanup.defer(
+                () -> LocalCluster.open(testbed.directory.resolve("cluster")).close());
+        this.cluster = builder.start();
+    }
+
+    /** Returns the pool, staging and read buffer of {@code node}, which the baseline gets as page cache. */
+    static long getNodeMemoryBytes(Scenario scenario, NodeSpec node) {
+        io.spongepool.core.api.CoreSettings defaults = List::of;
+        return node.memoryBytes()
+                + Units.parseSize(
+                        scenario.settings().getOrDefault("staging.size", String.valueOf(defaults.getStagingBytes())))
+                + Units.parseSize(scenario.settings()
+                        .getOrDefault("read-buffer.size", String.valueOf(defaults.getReadBufferBytes())));
+    }
+
+    LocalNode getNode(NodeSpec node) {
+        return cluster.getNode(testbed.nodes.indexOf(node));
+    }
+
+    @Override
+    public List<String> getAddresses(NodeSpec node) {
+        return List.of(getNode(node).getSocket().toString());
+    }
+
+    private static Map<String, String> createSettings(Testbed testbed, NodeSpec node) {
+        Map<String, String> settings = new HashMap<>();
+        settings.put("rack.id", "rack-" + node.rack());
+        settings.put("memory.size", String.valueOf(node.memoryBytes()));
+        settings.put("disk.size", String.valueOf(node.diskBytes() * node.diskCount()));
+        settings.put(
+                "disk.directories",
+                testbed.getDisks(node).stream()
+                        .map(disk -> disk.resolve("spongepool").toString())
+                        .collect(Collectors.joining(",")));
+        if (node.linkRate() > 0) {
+            // A real interface reports its speed; a virtual one does not.
+            settings.put("network.link-rate", String.valueOf(node.linkRate()));
+        }
+        HostShare share = testbed.share;
+        if (share.isDistributed()) {
+            settings.put("node.host", share.getHost(node.index()));
+            settings.put("machine.id", share.getHost(node.index()));
+            settings.put("node.port", String.valueOf(share.getPort(node.index())));
+            settings.put("network.bind", "0.0.0.0");
+            settings.put("tls.directory", share.tlsDirectory().toAbsolutePath().toString());
+            settings.put(
+                    "cluster.seeds",
+                    testbed.scenario.nodes().stream()
+                            .limit(SEED_COUNT)
+                            .map(seed -> share.getHost(seed.index()) + ":" + share.getPort(seed.index()))
+                            .collect(Collectors.joining(",")));
+        }
+        settings.putAll(testbed.scenario.settings());
+        return settings;
+    }
+}

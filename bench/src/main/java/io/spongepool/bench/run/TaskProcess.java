@@ -1,0 +1,116 @@
+package io.spongepool.bench.run;
+
+import com.google.gson.Gson;
+import io.spongepool.bench.scenario.Store;
+import io.spongepool.bench.scenario.TaskSpec;
+import io.spongepool.bench.task.TaskMain;
+import io.spongepool.bench.task.TaskResult;
+import io.spongepool.bench.testbed.Cleanup;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's side of one task's JVM. A repeating task gets a new JVM after each kill. */
+final class TaskProcess {
+    private static final Gson JSON = new Gson();
+
+    private final TaskSpec task;
+    private final ProcessBuilder builder;
+    private final Cleanup cleanup;
+    private Process process;
+    private boolean written;
+
+    /** Starts the JVM and waits until it is ready. */
+    TaskProcess(TaskSpec task, List<String> commandPrefix, Store store, List<String> addresses, Cleanup cleanup)
+            throws IOException {
+        List<String> command = new ArrayList<>(commandPrefix);
+        // The heap is touched in advance, so that it does not take from the baseline's page cache later.
+        command.addAll(createJavaCommand(
+                TaskMain.class,
+                "-Xms192m",
+                "-Xmx2g",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages",
+                "-XX:+UseSerialGC",
+                "-XX:-UsePerfData"));
+        command.addAll(List.of(JSON.toJson(task), store.name()));
+        command.addAll(addresses);
+        this.task = task;
+        this.builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        this.cleanup = cleanup;
+        this.process = startProcess();
+    }
+
+    static List<String> createJavaCommand(Class<?> mainClass, String... options) {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(List.of(options));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+        return command;
+    }
+
+    void run(long startMillis, CountDownLatch writers, CountDownLatch faults, RunRecorder recorder)
+            throws IOException, InterruptedException {
+        Thread.sleep(Math.max(0, startMillis + task.startMillis() - System.currentTimeMillis()));
+        long endMillis = startMillis + task.startMillis() + task.repeatMillis();
+        try {
+            while (runAttempts(endMillis, writers, faults, recorder) && System.currentTimeMillis() < endMillis) {
+                process = startProcess();
+            }
+        } finally {
+            markWritten(writers);
+        }
+    }
+
+    /** Returns whether the process ended with a planned kill. */
+    private boolean runAttempts(long endMillis, CountDownLatch writers, CountDownLatch faults, RunRecorder recorder)
+            throws IOException, InterruptedException {
+        sendLine(String.valueOf(endMillis));
+        boolean killed = false;
+        for (String line = readLine(process); line != null; line = readLine(process)) {
+            if (line.equals(TaskMain.WRITTEN)) {
+                markWritten(writers);
+            } else if (line.equals(TaskMain.WAITING)) {
+                faults.await();
+                sendLine("");
+            } else if (line.startsWith("{")) {
+                TaskResult result = JSON.fromJson(line, TaskResult.class);
+                recorder.tasks.add(result);
+                killed = result.killed();
+            }
+        }
+        if (process.waitFor() != 0) {
+            recorder.errors.add("Task " + task.name() + " exited with code " + process.exitValue());
+        }
+        return killed;
+    }
+
+    private Process startProcess() throws IOException {
+        Process started = cleanup.startProcess(builder);
+        for (String line = readLine(started); !TaskMain.READY.equals(line); line = readLine(started)) {
+            if (line == null) {
+                throw new IOException("Task " + task.name() + " exited before it was ready");
+            }
+        }
+        return started;
+    }
+
+    private void markWritten(CountDownLatch writers) {
+        if (!written) {
+            written = true;
+            writers.countDown();
+        }
+    }
+
+    private static @Nullable String readLine(Process source) throws IOException {
+        return source.inputReader(StandardCharsets.UTF_8).readLine();
+    }
+
+    private void sendLine(String line) throws IOException {
+        process.outputWriter(StandardCharsets.UTF_8).append(line).append('\n').flush();
+    }
+}

@@ -1,0 +1,52 @@
+package io.spongepool.bench.scenario;
+
+import io.spongepool.node.config.Units;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A timed fault.
+ *
+ * @param atMillis the time after the start, or {@link #AFTER_WRITES}
+ * @param count how many of {@code candidates} are hit, fullest lender first
+ * @param durationMillis when the fault is undone, or 0 for never
+ */
+public record FaultSpec(Action action, long atMillis, List<NodeSpec> candidates, int count, long durationMillis) {
+    public static final long AFTER_WRITES = -1;
+
+    /** What happens to the node. */
+    public enum Action {
+        KILL,
+        PAUSE,
+        PARTITION,
+        SLOW,
+        RECLAIM,
+        DRAIN
+    }
+
+    static List<FaultSpec> parseAll(ScenarioProperties properties, List<NodeSpec> nodes) {
+        List<FaultSpec> faults = new ArrayList<>();
+        for (String name : properties.listGroups("fault.")) {
+            String prefix = "fault." + name + ".";
+            List<NodeSpec> candidates =
+                    properties.parse(prefix + "nodes", "lenders", group -> NodeSpec.selectGroup(nodes, group));
+            faults.add(new FaultSpec(
+                    properties.parse(
+                            prefix + "action",
+                            "",
+                            text -> ScenarioProperties.parseChoice(text, List.of(Action.values()))),
+                    properties.parse(
+                            prefix + "at",
+                            "written",
+                            text -> text.equals("written")
+                                    ? AFTER_WRITES
+                                    : Units.parseDuration(text).toMillis()),
+                    candidates,
+                    properties.getCount(prefix + "count", 1, 1, candidates.size()),
+                    properties
+                            .parse(prefix + "duration", "0s", Units::parseDuration)
+                            .toMillis()));
+        }
+        return faults;
+    }
+}

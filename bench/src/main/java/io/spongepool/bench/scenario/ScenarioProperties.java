@@ -1,0 +1,137 @@
+package io.spongepool.bench.scenario;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The keys of a scenario file. It records which were read, so that a misspelled one is an error. */
+public final class ScenarioProperties {
+    private final Map<String, String> values;
+    private final Set<String> usedKeys = new HashSet<>();
+
+    private ScenarioProperties(Map<String, String> values) {
+        this.values = values;
+    }
+
+    /** Loads a file or a built-in scenario, on top of the one that its {@code extends} key names. */
+    public static ScenarioProperties load(String nameOrFile, Map<String, String> overrides) throws IOException {
+        Map<String, String> values = new TreeMap<>(overrides);
+        Set<String> visited = new HashSet<>();
+        for (String source = nameOrFile; source != null; source = values.remove("extends")) {
+            if (!visited.add(source)) {
+                throw new IllegalArgumentException("Scenario " + source + " extends itself");
+            }
+            Properties properties = new Properties();
+            properties.load(new StringReader(readText(source).replace("\uFEFF", "")));
+            properties.forEach((key, value) -> values.putIfAbsent((String) key, ((String) value).strip()));
+        }
+        return new ScenarioProperties(values);
+    }
+
+    /** Returns the keys of each variant by its name, or those of one variant named {@code default}. */
+    public Map<String, ScenarioProperties> expandVariants() {
+        Map<String, ScenarioProperties> variants = new LinkedHashMap<>();
+        for (String name : listGroups("variant.")) {
+            Map<String, String> merged = new TreeMap<>(values);
+            merged.keySet().removeIf(key -> key.startsWith("variant."));
+            merged.putAll(getSection("variant." + name + "."));
+            variants.put(name, new ScenarioProperties(merged));
+        }
+        return variants.isEmpty() ? Map.of("default", this) : variants;
+    }
+
+    /** Returns each NAME of the keys {@code prefix + NAME + ".key"}. */
+    List<String> listGroups(String prefix) {
+        return values.keySet().stream()
+                .filter(key -> key.startsWith(prefix) && key.indexOf('.', prefix.length()) > 0)
+                .map(key -> key.substring(prefix.length(), key.indexOf('.', prefix.length())))
+                .distinct()
+                .toList();
+    }
+
+    Map<String, String> getSection(String prefix) {
+        Map<String, String> section = new TreeMap<>();
+        values.forEach((key, value) -> {
+            if (key.startsWith(prefix)) {
+                usedKeys.add(key);
+                section.put(key.substring(prefix.length()), value);
+            }
+        });
+        return section;
+    }
+
+    <T> T parse(String key, String defaultValue, Function<String, T> parser) {
+        usedKeys.add(key);
+        String value = values.getOrDefault(key, defaultValue);
+        try {
+            return parser.apply(value);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "Invalid value '" + value + "' of scenario key " + key + ": " + e.getMessage(), e);
+        }
+    }
+
+    String getText(String key, String defaultValue) {
+        return parse(key, defaultValue, Function.identity());
+    }
+
+    int getCount(String key, int defaultValue, int min, int max) {
+        return parse(key, String.valueOf(defaultValue), text -> (int) checkRange(Integer.parseInt(text), min, max));
+    }
+
+    double getFraction(String key, double defaultValue) {
+        return parse(key, String.valueOf(defaultValue), text -> checkRange(Double.parseDouble(text), 0, 1));
+    }
+
+    boolean getFlag(String key, boolean defaultValue) {
+        return parse(key, String.valueOf(defaultValue), text -> parseChoice(text, List.of(true, false)));
+    }
+
+    static <T> T parseChoice(String text, List<T> choices) {
+        return choices.stream()
+                .filter(choice -> choice.toString().equalsIgnoreCase(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "expected one of " + choices.toString().toLowerCase(Locale.ROOT)));
+    }
+
+    void rejectUnusedKeys() {
+        List<String> unused =
+                values.keySet().stream().filter(key -> !usedKeys.contains(key)).toList();
+        if (!unused.isEmpty()) {
+            throw new IllegalArgumentException("Unknown scenario keys: " + unused);
+        }
+    }
+
+    private static double checkRange(double value, int min, int max) {
+        if (!(value >= min && value <= max)) {
+            throw new IllegalArgumentException("expected a number from " + min + " to " + max);
+        }
+        return value;
+    }
+
+    private static String readText(String source) throws IOException {
+        if (Files.isRegularFile(Path.of(source))) {
+            return Files.readString(Path.of(source));
+        }
+        try (InputStream input = ScenarioProperties.class.getResourceAsStream("/scenarios/" + source + ".properties")) {
+            if (input == null) {
+                throw new IllegalArgumentException(
+                        "'" + source + "' is neither a file nor a built-in scenario; see docs/benchmarks.md");
+            }
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}

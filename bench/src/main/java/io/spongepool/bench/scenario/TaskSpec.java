@@ -1,0 +1,84 @@
+package io.spongepool.bench.scenario;
+
+import java.time.Duration;
+import io.spongepool.node.config.Units;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One task; docs/benchmarks.md describes the fields. */
+public record TaskSpec(
+        String name,
+        int nodeIndex,
+        Pattern pattern,
+        long sizeBytes,
+        Distribution runBytes,
+        Distribution appendBytes,
+        Distribution readBytes,
+        int fanIn,
+        int scanCount,
+        double readFraction,
+        long computeRate,
+        long startMillis,
+        long repeatMillis,
+        double killFraction,
+        boolean waitsForFaults) {
+    /** The order of writes and reads. */
+    public enum Pattern {
+        /** Writes runs one after another, and merges them with interleaved reads. */
+        MERGE,
+        /** Writes all files at once, and reads one after another. */
+        PARTITION,
+        /** Writes, reads and deletes one file at a time. */
+        FILES
+    }
+
+    /** Returns a task that repeats a small spill, so that it compiles the servers' code but touches little memory. */
+public static TaskSpec createWarmUp(int nodeIndex, long sizeBytes, Duration duration) {
+Distribution callBytes = Distribution.parsePositiveSize("64 KiB");
+return new TaskSpec("warm-up-" + nodeIndex, nodeIndex, Pattern.MERGE, sizeBytes, new Distribution(sizeBytes / 8, sizeBytes / 2, false), callBytes, callBytes, Integer.MAX_VALUE, 1, 1, 0, 0, duration.toMillis(), 0, false);
+}
+
+static List<TaskSpec> parseAll(ScenarioProperties properties, List<NodeSpec> nodes) {
+        List<TaskSpec> tasks = new ArrayList<>();
+        for (String group : properties.listGroups("tasks.")) {
+            String prefix = "tasks." + group + ".";
+            List<NodeSpec> owners =
+                    properties.parse(prefix + "nodes", "owners", name -> NodeSpec.selectGroup(nodes, name));
+            int count = properties.getCount(prefix + "count", owners.size(), 1, 10_000);
+            for (int index = 0; index < count; index++) {
+                tasks.add(new TaskSpec(
+                        group + "-" + index,
+                        owners.get(index % owners.size()).index(),
+                        properties.parse(
+                                prefix + "pattern",
+                                "merge",
+                                text -> ScenarioProperties.parseChoice(text, List.of(Pattern.values()))),
+                        properties
+                                .parse(prefix + "size", "1 GiB", Distribution::parsePositiveSize)
+                                .getValue(index, count),
+                        properties.parse(prefix + "run-size", "256 MiB", Distribution::parsePositiveSize),
+                        properties.parse(prefix + "append-size", "64 KiB", Distribution::parsePositiveSize),
+                        properties.parse(prefix + "read-size", "64 KiB", Distribution::parsePositiveSize),
+                        properties.getCount(prefix + "fan-in", 5000, 2, 1_000_000),
+                        properties.getCount(prefix + "scans", 1, 0, 1000),
+                        properties.getFraction(prefix + "read-fraction", 1),
+                        properties.parse(prefix + "compute-rate", "0", Units::parseRate),
+                        properties
+                                .parse(
+                                        prefix + "start",
+                                        "0s",
+                                        text -> Distribution.parse(
+                                                text,
+                                                bound -> Units.parseDuration(bound)
+                                                        .toMillis()))
+                                .getValue(index, count),
+                        properties
+                                .parse(prefix + "repeat-for", "0s", Units::parseDuration)
+                                .toMillis(),
+                        properties.getFraction(prefix + "kill-fraction", 0),
+                        properties.getFlag(prefix + "wait-for-faults", false)));
+            }
+        }
+        return tasks;
+    }
+}

@@ -1,0 +1,15 @@
+package io.spongepool.bench.task;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** The spill files of one task attempt in some store. Files are numbered by the caller. */
+public interface SpillStore extends Closeable {
+    OutputStream create(int fileId) throws IOException;
+
+    InputStream open(int fileId) throws IOException;
+
+    void delete(int fileId) throws IOException;
+}

@@ -1,0 +1,44 @@
+package io.spongepool.bench.task;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.client.SpillFile;
+import io.spongepool.client.SpillSession;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Spill files through the public client. */
+final class SpongepoolStore implements SpillStore {
+    private final SpillSession session;
+    private final Map<Integer, SpillFile> files = new HashMap<>();
+
+    SpongepoolStore(Path socket, String taskName) throws IOException {
+        session = SpillSession.open(socket, taskName);
+    }
+
+    @Override
+    public OutputStream create(int fileId) throws IOException {
+        SpillFile file = session.createFile();
+        files.put(fileId, file);
+        return file.openOutputStream();
+    }
+
+    @Override
+    public InputStream open(int fileId) throws IOException {
+        return requireNonNull(files.get(fileId)).openInputStream();
+    }
+
+    @Override
+    public void delete(int fileId) throws IOException {
+        requireNonNull(files.remove(fileId)).delete();
+    }
+
+    @Override
+    public void close() throws IOException {
+        session.close();
+    }
+}

@@ -1,0 +1,71 @@
+package io.spongepool.bench.task;
+
+import com.google.gson.Gson;
+import io.spongepool.bench.scenario.Store;
+import io.spongepool.bench.scenario.TaskSpec;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The process of one task. Arguments: the task as JSON, the store, and the store's addresses. It prints {@link #READY},
+ * reads the epoch millisecond until which it repeats, and prints one JSON result for each attempt.
+ */
+public final class TaskMain implements Workload.Checkpoints {
+    public static final String READY = "ready";
+    public static final String WRITTEN = "written";
+
+    /** Answered with a line once all faults are over. */
+    public static final String WAITING = "waiting";
+
+    private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    private final TaskSpec task;
+
+    private TaskMain(TaskSpec task) {
+        this.task = task;
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Gson json = new Gson();
+        TaskMain main = new TaskMain(json.fromJson(arguments[0], TaskSpec.class));
+        Workload.StoreFactory factory = main.createStoreFactory(
+                Store.valueOf(arguments[1]), List.of(arguments).subList(2, arguments.length));
+        Workload workload = new Workload(main.task);
+        System.out.println(READY);
+        long endMillis = Long.parseLong(main.input.readLine());
+        while (true) {
+            TaskResult result = workload.run(factory, main);
+            System.out.println(json.toJson(result));
+            if (result.killed() || !result.error().isEmpty() || System.currentTimeMillis() >= endMillis) {
+                // Like SIGKILL, this closes nothing.
+                Runtime.getRuntime().halt(0);
+            }
+            workload = new Workload(main.task);
+        }
+    }
+
+    @Override
+    public boolean onWritten() {
+        System.out.println(WRITTEN);
+        return new SplittableRandom().nextDouble() >= task.killFraction();
+    }
+
+    @Override
+    public void beforeDelete() throws IOException {
+        if (task.waitsForFaults()) {
+            System.out.println(WAITING);
+            input.readLine();
+        }
+    }
+
+    private Workload.StoreFactory createStoreFactory(Store store, List<String> addresses) throws IOException {
+        return switch (store) {
+            case SPONGEPOOL -> () -> new SpongepoolStore(Path.of(addresses.get(0)), task.name());
+            case DISK, RAM_DISK -> () -> new LocalFileStore(addresses, task.name());
+        };
+    }
+}

@@ -1,0 +1,44 @@
+package io.spongepool.bench.testbed;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A file system on its own loop device, with kernel-enforced read and write rates. */
+final class ThrottledDisk {
+    /** A rule in a child cgroup would miss buffered writeback. */
+    private static final Path ROOT_GROUP = Path.of("/sys/fs/cgroup/blkio");
+
+    private ThrottledDisk() {}
+
+    static boolean isSupported() {
+        return Files.isWritable(ROOT_GROUP.resolve("blkio.throttle.write_bps_device"))
+                && Files.isWritable(Path.of("/dev/loop-control"));
+    }
+
+    /** Synchronized, since concurrent calls compete for the same free device. */
+    private static synchronized String attachLoopDevice(Path image) throws IOException {
+        return Commands.run("losetup --find --show --direct-io=on", image);
+    }
+
+    static void mount(Path directory, long sizeBytes, long bytesPerSecond, Cleanup cleanup) throws IOException {
+        Path image = Path.of(directory + ".img");
+        Commands.run("truncate --size", sizeBytes / 4096 * 4096, image);
+        String device = attachLoopDevice(image);
+        cleanup.defer(() -> Commands.run("losetup --detach", device));
+        Files.delete(image);
+        Commands.run("mkfs.ext4 -q -m 0 -O ^has_journal -E nodiscard,lazy_itable_init=1", device);
+        Commands.run("mount -o noatime,noinit_itable", device, directory);
+        cleanup.defer(() -> Commands.run("umount --lazy", directory));
+        String number = Files.readAllLines(Path.of("/sys/block")
+                        .resolve(Path.of(device).getFileName())
+                        .resolve("dev"))
+                .get(0);
+        for (String direction : List.of("read", "write")) {
+            Path rule = ROOT_GROUP.resolve("blkio.throttle." + direction + "_bps_device");
+            Files.writeString(rule, number + " " + bytesPerSecond);
+            cleanup.defer(() -> Files.writeString(rule, number + " 0"));
+        }
+    }
+}
