@@ -28,9 +28,9 @@ public final class BenchRun {
     private static final long JVM_GROWTH_BYTES = 24 << 20;
 
     /** Lets the compile queues drain after the warm-up. */
-private static final long SETTLE_MILLIS = 3000;
+    private static final long SETTLE_MILLIS = 3000;
 
-private final Testbed testbed;
+    private final Testbed testbed;
     private final Scenario scenario;
     private final Store store;
     private final EngineJob engineJob;
@@ -53,8 +53,10 @@ private final Testbed testbed;
         engineJob.prepare(scenario.job());
         Deployment deployment = deployStore();
         List<ProcessHandle> servers = ProcessHandle.current().descendants().toList();
-        if (!servers.isEmpty()) { warmUp(deployment); }
-List<DiskJob> diskJobs = new CopyOnWriteArrayList<>();
+        if (!servers.isEmpty()) {
+            warmUp(deployment);
+        }
+        List<DiskJob> diskJobs = new CopyOnWriteArrayList<>();
         Commands.runConcurrently(
                 testbed.nodes.stream().filter(NodeSpec::diskJob).toList(),
                 node -> diskJobs.add(new DiskJob(testbed.getDisks(node).get(0), testbed.cleanup)));
@@ -88,19 +90,29 @@ List<DiskJob> diskJobs = new CopyOnWriteArrayList<>();
     }
 
     private void warmUp(Deployment deployment) throws IOException, InterruptedException {
-if (scenario.warmUp().isZero()) { return; }
-RunRecorder warmUpRecorder = new RunRecorder();
-CountDownLatch open = new CountDownLatch(0);
-Commands.runConcurrently(testbed.nodes.stream().filter(node -> node.group().equals("owners")).toList(), node -> {
-TaskSpec task = TaskSpec.createWarmUp(node.index(), SpongepoolDeployment.getNodeMemoryBytes(scenario, node), scenario.warmUp());
-new TaskProcess(task, List.of(), store, deployment.getAddresses(node), testbed.cleanup).run(System.currentTimeMillis(), open, open, warmUpRecorder);
-});
-recorder.errors.addAll(warmUpRecorder.errors);
-warmUpRecorder.tasks.stream().filter(task -> task.mismatches() > 0 || !task.error().isEmpty()).forEach(recorder.tasks::add);
-Thread.sleep(SETTLE_MILLIS);
-}
+        if (scenario.warmUp().isZero()) {
+            return;
+        }
+        RunRecorder warmUpRecorder = new RunRecorder();
+        CountDownLatch open = new CountDownLatch(0);
+        Commands.runConcurrently(
+                testbed.nodes.stream()
+                        .filter(node -> node.group().equals("owners"))
+                        .toList(),
+                node -> {
+                    TaskSpec task = TaskSpec.createWarmUp(
+                            node.index(), SpongepoolDeployment.getNodeMemoryBytes(scenario, node), scenario.warmUp());
+                    new TaskProcess(task, List.of(), store, deployment.getAddresses(node), testbed.cleanup)
+                            .run(System.currentTimeMillis(), open, open, warmUpRecorder);
+                });
+        recorder.errors.addAll(warmUpRecorder.errors);
+        warmUpRecorder.tasks.stream()
+                .filter(task -> task.mismatches() > 0 || !task.error().isEmpty())
+                .forEach(recorder.tasks::add);
+        Thread.sleep(SETTLE_MILLIS);
+    }
 
-private void prepareActivities(Deployment deployment) throws IOException, InterruptedException {
+    private void prepareActivities(Deployment deployment) throws IOException, InterruptedException {
         List<TaskSpec> tasks = scenario.tasks().stream()
                 .filter(task -> testbed.share.isLocal(task.nodeIndex()))
                 .toList();

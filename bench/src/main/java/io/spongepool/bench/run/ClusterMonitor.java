@@ -1,6 +1,7 @@
 package io.spongepool.bench.run;
 
 import static java.util.Objects.requireNonNull;
+
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.testbed.Testbed;
 import java.io.IOException;
@@ -27,7 +28,7 @@ final class ClusterMonitor {
     private final Map<NodeSpec, Map<String, Long>> latestMetrics = new HashMap<>();
     private final Map<NodeSpec, Long> peakLentBytes = new HashMap<>();
     private final Map<NodeSpec, Map<String, Long>> initialMetrics = new HashMap<>();
-private long peakTotalLentBytes;
+    private long peakTotalLentBytes;
     private long degradedSinceNanos;
 
     ClusterMonitor(Testbed testbed, SpongepoolDeployment deployment, RunRecorder recorder) {
@@ -41,7 +42,7 @@ private long peakTotalLentBytes;
         for (NodeSpec node : listHealthyNodes()) {
             latestMetrics.put(node, deployment.getNode(node).getMetrics());
             initialMetrics.putIfAbsent(node, requireNonNull(latestMetrics.get(node)));
-peakLentBytes.merge(node, getMetric(node, "LENT_BYTES"), Math::max);
+            peakLentBytes.merge(node, getMetric(node, "LENT_BYTES"), Math::max);
             residentBytes += HostUsage.readKibibyteField(
                     Path.of("/proc/" + deployment.getNode(node).getProcessId() + "/status"), "VmRSS:");
         }
@@ -97,8 +98,11 @@ peakLentBytes.merge(node, getMetric(node, "LENT_BYTES"), Math::max);
             }
             Map<String, Long> counters = new TreeMap<>(latestMetrics.getOrDefault(node, Map.of()));
             // Excludes the warm-up, unless a restart has reset the counter.
-initialMetrics.getOrDefault(node, Map.of()).forEach((name, initial) -> counters.merge(name, initial, (last, first) -> last >= first ? last - first : last));
-counters.entrySet().removeIf(entry -> !entry.getKey().endsWith("_TOTAL") || entry.getValue() == 0);
+            initialMetrics
+                    .getOrDefault(node, Map.of())
+                    .forEach((name, initial) ->
+                            counters.merge(name, initial, (last, first) -> last >= first ? last - first : last));
+            counters.entrySet().removeIf(entry -> !entry.getKey().endsWith("_TOTAL") || entry.getValue() == 0);
             recorder.nodes.add(
                     new RunResult.NodeResult(node.index(), node.group(), node.memoryBytes(), peakBytes, counters));
         }

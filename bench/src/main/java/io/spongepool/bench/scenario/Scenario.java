@@ -1,7 +1,7 @@
 package io.spongepool.bench.scenario;
 
-import java.time.Duration;
 import io.spongepool.node.config.Units;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -23,7 +23,8 @@ public record Scenario(
         Map<String, String> settings,
         List<TaskSpec> tasks,
         List<FaultSpec> faults,
-        long minLentBytes, Duration warmUp,
+        long minLentBytes,
+        Duration warmUp,
         Job job) {
     /** Shell commands for a real engine's job, which replaces the tasks unless {@code command} is empty. */
     public record Job(String prepareCommand, String command, long memoryBytes) {}
@@ -44,7 +45,8 @@ public record Scenario(
                 properties.getSection("setting."),
                 TaskSpec.parseAll(properties, nodes),
                 FaultSpec.parseAll(properties, nodes),
-                properties.parse("min-lent", "0", Units::parseSize), properties.parse("warm-up", "15s", Units::parseDuration),
+                properties.parse("min-lent", "0", Units::parseSize),
+                properties.parse("warm-up", "15s", Units::parseDuration),
                 new Job(
                         properties.getText("job.prepare", ""),
                         properties.getText("job.command", ""),

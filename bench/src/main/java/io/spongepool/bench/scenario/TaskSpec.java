@@ -1,7 +1,7 @@
 package io.spongepool.bench.scenario;
 
-import java.time.Duration;
 import io.spongepool.node.config.Units;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,12 +33,27 @@ public record TaskSpec(
     }
 
     /** Returns a task that repeats a small spill, so that it compiles the servers' code but touches little memory. */
-public static TaskSpec createWarmUp(int nodeIndex, long sizeBytes, Duration duration) {
-Distribution callBytes = Distribution.parsePositiveSize("64 KiB");
-return new TaskSpec("warm-up-" + nodeIndex, nodeIndex, Pattern.MERGE, sizeBytes, new Distribution(sizeBytes / 8, sizeBytes / 2, false), callBytes, callBytes, Integer.MAX_VALUE, 1, 1, 0, 0, duration.toMillis(), 0, false);
-}
+    public static TaskSpec createWarmUp(int nodeIndex, long sizeBytes, Duration duration) {
+        Distribution callBytes = Distribution.parsePositiveSize("64 KiB");
+        return new TaskSpec(
+                "warm-up-" + nodeIndex,
+                nodeIndex,
+                Pattern.MERGE,
+                sizeBytes,
+                new Distribution(sizeBytes / 8, sizeBytes / 2, false),
+                callBytes,
+                callBytes,
+                Integer.MAX_VALUE,
+                1,
+                1,
+                0,
+                0,
+                duration.toMillis(),
+                0,
+                false);
+    }
 
-static List<TaskSpec> parseAll(ScenarioProperties properties, List<NodeSpec> nodes) {
+    static List<TaskSpec> parseAll(ScenarioProperties properties, List<NodeSpec> nodes) {
         List<TaskSpec> tasks = new ArrayList<>();
         for (String group : properties.listGroups("tasks.")) {
             String prefix = "tasks." + group + ".";
