@@ -15,6 +15,7 @@
     <module>node</module>
     <module>cluster</module>
     <module>hadoop</module>
+    <module>demo</module>
     <module>spark</module>
     <module>pig</module>
     <module>simulator</module>

@@ -1,0 +1,51 @@
+package io.spongepool.hadoop;
+
+import java.io.IOException;
+import java.net.URI;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+
+/**
+ * The copy of a job's configuration that Hadoop's merge code receives. It carries the attempt's file system to the
+ * call sites that look one up by configuration, so attempts that share a JVM need no global registry.
+ */
+final class MergeConfiguration extends JobConf {
+    private final SpillFileSystem fileSystem;
+    private final int mergeFactor;
+
+    MergeConfiguration(JobConf job, SpillFileSystem fileSystem) {
+        super(job);
+        this.fileSystem = fileSystem;
+        setClass("fs.file.impl", AttemptFileSystem.class, FileSystem.class);
+        setBoolean("fs.file.impl.disable.cache", true);
+        // This threshold defaults to the merge factor, and must keep its stock value.
+        setIfUnset(MRJobConfig.REDUCE_MEMTOMEM_THRESHOLD, Integer.toString(MergeFactor.getStockFactor(job)));
+        mergeFactor = MergeFactor.chooseFactor(job, Runtime.getRuntime().maxMemory());
+    }
+
+    /** False for a map task before its first spill, and after it has fallen back to local disk. */
+    boolean isRedirected() {
+        return fileSystem.hasSession();
+    }
+
+    @Override
+    public int getInt(String name, int defaultValue) {
+        return name.equals(MRJobConfig.IO_SORT_FACTOR) && isRedirected()
+                ? mergeFactor
+                : super.getInt(name, defaultValue);
+    }
+
+    /** What {@link FileSystem#getLocal} instantiates. For a combiner's copy of the configuration it is stock. */
+    static final class AttemptFileSystem extends LocalFileSystem {
+        @Override
+        public void initialize(URI name, Configuration configuration) throws IOException {
+            if (configuration instanceof MergeConfiguration merge) {
+                fs = merge.fileSystem;
+            }
+            super.initialize(name, configuration);
+        }
+    }
+}

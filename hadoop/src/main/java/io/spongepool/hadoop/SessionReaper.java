@@ -1,0 +1,46 @@
+package io.spongepool.hadoop;
+
+/**
+ * Closes the session of a failed reducer, whose shuffle plugin Hadoop never closes. A container's session ends with
+ * its process, but local and uber jobs share a JVM. There an attempt is over when its thread terminates or starts
+ * the next reducer.
+ */
+final class SessionReaper {
+    private static final ThreadLocal<SessionReaper> CURRENT = new ThreadLocal<>();
+
+    private final AttemptSession session;
+    private final Thread taskThread = Thread.currentThread();
+    private final Thread watcher = new Thread(this::awaitTaskThread, "spongepool-session-reaper");
+
+    private SessionReaper(AttemptSession session) {
+        this.session = session;
+    }
+
+    static SessionReaper watchCurrentThread(AttemptSession session) {
+        SessionReaper previous = CURRENT.get();
+        if (previous != null) {
+            previous.closeSession();
+        }
+        SessionReaper reaper = new SessionReaper(session);
+        CURRENT.set(reaper);
+        reaper.watcher.setDaemon(true);
+        reaper.watcher.start();
+        return reaper;
+    }
+
+    /** Call this on the task thread. */
+    void closeSession() {
+        CURRENT.remove();
+        watcher.interrupt();
+        session.close();
+    }
+
+    private void awaitTaskThread() {
+        try {
+            taskThread.join();
+            session.close();
+        } catch (InterruptedException e) {
+            // closeSession() has taken over.
+        }
+    }
+}

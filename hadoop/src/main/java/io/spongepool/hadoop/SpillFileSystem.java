@@ -1,0 +1,126 @@
+package io.spongepool.hadoop;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.util.Progressable;
+
+/**
+ * One attempt's local file system. Paths from {@link #getSpillPath} are runs in Spongepool and support what Hadoop's
+ * merge code does: create, rename, stat, open and delete. All other paths are ordinary local files.
+ */
+final class SpillFileSystem extends RawLocalFileSystem {
+    /** Nothing can be created below /dev/null, so an operation that is not redirected fails instead of using a disk. */
+    private static final String SPILL_PREFIX = "/dev/null/spongepool/";
+
+    private final AttemptSession session;
+    private final Map<String, Run> runs = new ConcurrentHashMap<>();
+
+    SpillFileSystem(AttemptSession session, Configuration configuration) {
+        this.session = session;
+        try {
+            initialize(getUri(), configuration);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Accepts a relative name or an earlier result, from which Hadoop derives the name of a merge's output. */
+    static Path getSpillPath(String name) {
+        return new Path(name.startsWith(SPILL_PREFIX) ? name : SPILL_PREFIX + name);
+    }
+
+    boolean hasSession() {
+        return session.isOpen();
+    }
+
+    private static boolean isSpillPath(Path path) {
+        return getKey(path).startsWith(SPILL_PREFIX);
+    }
+
+    @Override
+    public FSDataOutputStream create(
+            Path path, boolean overwrite, int bufferSize, short replication, long blockSize, Progressable progress)
+            throws IOException {
+        if (!isSpillPath(path)) {
+            return super.create(path, overwrite, bufferSize, replication, blockSize, progress);
+        }
+        if (!overwrite && exists(path)) {
+            throw new FileAlreadyExistsException("Spill " + path + " already exists");
+        }
+        Run run = new Run(path.getName(), session.createFile());
+        putRun(path, run);
+        return new FSDataOutputStream(run.openOutput(), null);
+    }
+
+    @Override
+    public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+        return isSpillPath(path) ? new FSDataInputStream(getRun(path).openInput()) : super.open(path, bufferSize);
+    }
+
+    @Override
+    public FileStatus getFileStatus(Path path) throws IOException {
+        return isSpillPath(path)
+                ? new FileStatus(getRun(path).getLength(), false, 1, 0, 0, path)
+                : super.getFileStatus(path);
+    }
+
+    @Override
+    public boolean exists(Path path) throws IOException {
+        return isSpillPath(path) ? runs.containsKey(getKey(path)) : super.exists(path);
+    }
+
+    @Override
+    public boolean rename(Path source, Path target) throws IOException {
+        if (isSpillPath(source) != isSpillPath(target)) {
+            throw new IOException("Cannot rename " + source + " to " + target + ": only one is in Spongepool");
+        }
+        if (!isSpillPath(source)) {
+            return super.rename(source, target);
+        }
+        Run run = getRun(source);
+        runs.remove(getKey(source));
+        putRun(target, run);
+        return true;
+    }
+
+    @Override
+    public boolean delete(Path path, boolean recursive) throws IOException {
+        if (!isSpillPath(path)) {
+            return super.delete(path, recursive);
+        }
+        Run run = runs.remove(getKey(path));
+        if (run != null) {
+            run.delete();
+        }
+        return run != null;
+    }
+
+    private void putRun(Path path, Run run) throws IOException {
+        Run replaced = runs.put(getKey(path), run);
+        if (replaced != null) {
+            replaced.delete();
+        }
+    }
+
+    private Run getRun(Path path) throws FileNotFoundException {
+        Run run = runs.get(getKey(path));
+        if (run == null) {
+            throw new FileNotFoundException("Spill " + path + " does not exist");
+        }
+        return run;
+    }
+
+    private static String getKey(Path path) {
+        return path.toUri().getPath();
+    }
+}

@@ -1,0 +1,96 @@
+package io.spongepool.hadoop;
+
+import io.spongepool.client.AdminClient;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.yarn.server.api.ApplicationInitializationContext;
+import org.apache.hadoop.yarn.server.api.ApplicationTerminationContext;
+import org.apache.hadoop.yarn.server.api.AuxiliaryService;
+import org.apache.hadoop.yarn.server.api.ContainerInitializationContext;
+import org.apache.hadoop.yarn.server.api.ContainerTerminationContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the local node when containers start, so that it reclaims the lent memory that they need, and when they stop,
+ * so that it ends their sessions. Requests are best-effort, because the node also monitors free memory and its
+ * clients' processes. They run on a separate thread, because the NodeManager's dispatcher must never block.
+ */
+public final class SpongepoolAuxiliaryService extends AuxiliaryService {
+    private static final Logger LOG = LoggerFactory.getLogger(SpongepoolAuxiliaryService.class);
+    private static final int MAX_QUEUED_REQUESTS = 1024;
+
+    private final ExecutorService executor = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
+            SpongepoolAuxiliaryService::createThread,
+            new ThreadPoolExecutor.DiscardOldestPolicy());
+
+    /** Confined to the executor's thread. */
+    private boolean failureLogged;
+
+    public SpongepoolAuxiliaryService() {
+        super("spongepool");
+    }
+
+    @Override
+    public void initializeContainer(ContainerInitializationContext context) {
+        String containerId = context.getContainerId().toString();
+        long memoryBytes = context.getResource().getMemorySize() << 20;
+        executor.execute(() -> sendRequest(admin -> admin.reserveMemory(containerId, memoryBytes)));
+    }
+
+    @Override
+    public void stopContainer(ContainerTerminationContext context) {
+        String containerId = context.getContainerId().toString();
+        executor.execute(() -> sendRequest(admin -> admin.closeContainerSessions(containerId)));
+    }
+
+    @Override
+    public void initializeApplication(ApplicationInitializationContext context) {}
+
+    @Override
+    public void stopApplication(ApplicationTerminationContext context) {}
+
+    @Override
+    public ByteBuffer getMetaData() {
+        return ByteBuffer.allocate(0);
+    }
+
+    @Override
+    protected void serviceStop() throws Exception {
+        executor.shutdownNow();
+        super.serviceStop();
+    }
+
+    private void sendRequest(AdminRequest request) {
+        Path socket = SpongepoolProperties.getSocket(getConfig());
+        try (AdminClient admin = AdminClient.open(socket)) {
+            request.sendTo(admin);
+            failureLogged = false;
+        } catch (IOException e) {
+            if (!failureLogged) {
+                LOG.warn("Cannot report containers to the Spongepool node at {}: {}", socket, e.toString());
+            }
+            failureLogged = true;
+        }
+    }
+
+    private static Thread createThread(Runnable task) {
+        Thread thread = new Thread(task, "spongepool-auxiliary-service");
+        thread.setDaemon(true);
+        return thread;
+    }
+
+    private interface AdminRequest {
+        void sendTo(AdminClient admin) throws IOException;
+    }
+}

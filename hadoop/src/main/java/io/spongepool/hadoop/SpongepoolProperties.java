@@ -1,0 +1,21 @@
+package io.spongepool.hadoop;
+
+import io.spongepool.client.SpillSession;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+
+/** The Hadoop configuration properties of the plugins and the YARN service. */
+public final class SpongepoolProperties {
+    /** The local node's Unix socket. Defaults to the client's default socket. */
+    public static final String SOCKET = "spongepool.socket";
+
+    /** The number of runs that one merge pass reads from Spongepool. Defaults to what the task's heap allows. */
+    public static final String MERGE_FACTOR = "spongepool.merge.factor";
+
+    private SpongepoolProperties() {}
+
+    static Path getSocket(Configuration configuration) {
+        String socket = configuration.getTrimmed(SOCKET, "");
+        return socket.isEmpty() ? SpillSession.getDefaultSocket() : Path.of(socket);
+    }
+}

@@ -1,0 +1,83 @@
+package io.spongepool.hadoop;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A Hadoop job client or daemon in its own JVM. */
+final class HadoopProcess implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofMinutes(5);
+    static final String TEST_CLASS_PATH = System.getProperty("java.class.path");
+    static final String JVM_OPTIONS =
+            "-Xmx400m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData --add-opens=java.base/java.lang=ALL-UNNAMED";
+
+    private final Process process;
+    private final Path logFile;
+
+    HadoopProcess(List<String> commandPrefix, String classPath, String mainClass, List<String> arguments, Path logFile)
+            throws IOException {
+        List<String> command = new ArrayList<>(commandPrefix);
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of(JVM_OPTIONS.split(" ")));
+        command.addAll(List.of("-cp", classPath, mainClass));
+        command.addAll(arguments);
+        this.logFile = logFile;
+        this.process = new ProcessBuilder(command)
+                .directory(logFile.getParent().toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+    }
+
+    /** Fails with the log if the process exits before {@code condition} holds. */
+    void waitUntil(Callable<Boolean> condition) throws Exception {
+        await().atMost(TIMEOUT).until(() -> condition.call() || !process.isAlive());
+        assertThat(condition.call()).withFailMessage(this::readLog).isTrue();
+    }
+
+    void waitForExit(int expectedExitCode) throws Exception {
+        waitUntil(() -> !process.isAlive() && process.exitValue() == expectedExitCode);
+    }
+
+    String readLog() {
+        try {
+            return Files.readString(logFile, ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    long getCounter(Object label) {
+        return parseCounter("Job: Counters: ", label);
+    }
+
+    /** Only the local runner logs task counters in the client's process. */
+    long getLastTaskCounter(String label) {
+        return parseCounter("Final Counters for ", label);
+    }
+
+    private long parseCounter(String heading, Object label) {
+        String log = readLog();
+        Matcher matcher = Pattern.compile("\t" + Pattern.quote(label.toString()) + "=(\\d+)")
+                .matcher(log);
+        return matcher.find(log.lastIndexOf(heading)) ? Long.parseLong(matcher.group(1)) : 0;
+    }
+
+    @Override
+    public void close() {
+        List<ProcessHandle> descendants = process.descendants().toList();
+        process.destroyForcibly().onExit().join();
+        descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+}

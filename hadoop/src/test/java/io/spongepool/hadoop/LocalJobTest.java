@@ -1,0 +1,284 @@
+package io.spongepool.hadoop;
+
+import static io.spongepool.hadoop.Fixtures.MAP_PLUGIN;
+import static io.spongepool.hadoop.Fixtures.MIB;
+import static io.spongepool.hadoop.Fixtures.REDUCE_PLUGIN;
+import static io.spongepool.hadoop.SpongepoolCounter.BLOCKED_MILLIS;
+import static io.spongepool.hadoop.SpongepoolCounter.FALLBACK_TASKS;
+import static io.spongepool.hadoop.SpongepoolCounter.REMOTE_MEMORY_BYTES;
+import static io.spongepool.hadoop.SpongepoolCounter.SPILLED_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.node.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Jobs on Hadoop's local runner, each in its own JVM, against real node processes. */
+class LocalJobTest {
+    private static final String DISK_BYTES_WRITTEN = "FILE: Number of bytes written";
+    private static final String MAP_OUTPUT_BYTES = "Map output materialized bytes";
+    private static final String MULTI_PASS_MERGE = "-Dspongepool.merge.factor=3";
+
+    private static LocalCluster sharedCluster;
+    private static Corpus sharedCorpus;
+
+    @TempDir
+    Path directory;
+
+    private final List<HadoopProcess> jobs = new ArrayList<>();
+    private Corpus corpus = sharedCorpus;
+    private Path socket = sharedCluster.getNode(0).getSocket();
+    private HadoopVersion version = HadoopVersion.BUILD_VERSION;
+    private List<String> commandPrefix = List.of();
+
+    enum HadoopVersion {
+        BUILD_VERSION,
+        VERSION_3_5;
+
+        String getClassPath() {
+            if (this == BUILD_VERSION) {
+                return HadoopProcess.TEST_CLASS_PATH;
+            }
+            return Stream.of(HadoopProcess.TEST_CLASS_PATH.split(":"))
+                    .filter(entry -> !entry.contains("/org/apache/hadoop/"))
+                    .collect(Collectors.joining(
+                            ":", Path.of("target/hadoop-3.5.0").toAbsolutePath() + "/*:", ""));
+        }
+    }
+
+    @BeforeAll
+    static void startCluster(@TempDir Path sharedDirectory) throws IOException {
+        // The reducer merges the small map outputs in memory, and copies the large ones directly to runs.
+        sharedCorpus = Corpus.generateSkewed(
+                sharedDirectory.resolve("input"), 12_000, 12_000, 12_000, 6000, 1500, 1500, 1500, 1500, 600, 600, 0);
+        sharedCluster = Fixtures.configureCluster(sharedDirectory).start();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        sharedCluster.close();
+    }
+
+    @AfterEach
+    void verifyCleanup() {
+        jobs.forEach(HadoopProcess::close);
+        Fixtures.waitUntilEmpty(sharedCluster);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void matchesStockOutputWithoutSpillingToDisk(HadoopVersion testedVersion) throws Exception {
+        version = testedVersion;
+        HadoopProcess stock = runJob();
+        Path stockOutput = getOutputDirectory().resolve("part-r-00000");
+        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN);
+
+        assertThat(Files.mismatch(getOutputDirectory().resolve("part-r-00000"), stockOutput))
+                .isEqualTo(-1);
+        long mapOutputBytes = job.getCounter(MAP_OUTPUT_BYTES);
+        assertThat(getDiskSpillBytes(stock)).isGreaterThan(mapOutputBytes * 19 / 10);
+        assertThat(getDiskSpillBytes(job)).isLessThan(2 * MIB);
+        assertThat(job.getCounter(SPILLED_BYTES)).isBetween(mapOutputBytes * 19 / 10, mapOutputBytes * 2);
+        assertThat(job.getCounter(REMOTE_MEMORY_BYTES)).isBetween(mapOutputBytes / 2, job.getCounter(SPILLED_BYTES));
+        assertThat(job.getCounter(BLOCKED_MILLIS)).isPositive();
+        assertThat(job.getCounter(FALLBACK_TASKS)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void honorsCompressionEncryptionAndCombinerInMultiPassMerges(HadoopVersion testedVersion) throws Exception {
+        version = testedVersion;
+        HadoopProcess job = runJob(
+                REDUCE_PLUGIN,
+                MAP_PLUGIN,
+                MULTI_PASS_MERGE,
+                "-Dmapreduce.job.reduces=3",
+                "-Dmapreduce.local.map.tasks.maximum=3",
+                "-Dmapreduce.local.reduce.tasks.maximum=3",
+                "-Dmapreduce.job.combine.class=org.apache.hadoop.mapreduce.lib.reduce.IntSumReducer",
+                "-Dmapreduce.map.output.compress=true",
+                "-Dmapreduce.map.output.compress.codec=org.apache.hadoop.io.compress.SnappyCodec",
+                "-Dmapreduce.job.encrypted-intermediate-data=true");
+
+        assertThat(job.readLog()).contains("compressor [.snappy]", "intermediate segments");
+        assertThat(job.getCounter(SPILLED_BYTES)).isGreaterThan(2 * job.getCounter(MAP_OUTPUT_BYTES));
+    }
+
+    @Test
+    void mergesManyPartitionsOnTheMapSide() throws Exception {
+        corpus = Corpus.generateSkewed(directory.resolve("input"), 8000);
+        HadoopProcess job = runJob(
+                MAP_PLUGIN,
+                "-Dmapreduce.job.reduces=40",
+                "-Dmapreduce.task.index.cache.limit.bytes=0",
+                "-Dmapreduce.map.output.compress=true");
+
+        assertThat(job.getCounter(SPILLED_BYTES)).isBetween(3 * MIB, 6 * MIB);
+    }
+
+    @Test
+    void acceptsRecordsLargerThanTheSortBuffer() throws Exception {
+        String word = "x".repeat(3 << 20);
+        corpus = Corpus.writeFiles(
+                directory.resolve("input"), List.of(List.of(word), List.of(word, "y"), List.of("y", word)));
+
+        assertThat(runJob(MAP_PLUGIN, REDUCE_PLUGIN).getCounter(SPILLED_BYTES)).isGreaterThan(18 * MIB);
+    }
+
+    @Test
+    void fallsBackToLocalDiskWithoutNode() throws Exception {
+        socket = directory.resolve("absent.sock");
+        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN);
+
+        assertThat(job.getCounter(FALLBACK_TASKS))
+                .as("8 maps that spill, and the reducer")
+                .isEqualTo(9);
+        assertThat(job.getCounter(SPILLED_BYTES)).isZero();
+        assertThat(job.readLog()).contains("spills to local disk because Spongepool is unavailable", "absent.sock");
+    }
+
+    @Test
+    void spillsWhenTheLocalDiskIsFull() throws Exception {
+        Fixtures.assumeUserNamespaces();
+        // The file system has room for the 50 MiB of map output, and for no run.
+        Path localDirectory = Files.createDirectory(directory.resolve("small"));
+        commandPrefix = List.of(
+                "unshare",
+                "--map-root-user",
+                "--mount",
+                "sh",
+                "-c",
+                "mount -t tmpfs -o size=53m tmpfs \"$0\" && exec \"$@\"",
+                localDirectory.toString());
+        String smallDisk = "-Dmapreduce.cluster.local.dir=" + localDirectory;
+
+        HadoopProcess stockReducer = startJob(smallDisk, MAP_PLUGIN);
+        stockReducer.waitForExit(1);
+        assertThat(stockReducer.readLog()).contains("error in shuffle", "Could not find any valid local directory");
+        assertThat(runJob(smallDisk, MAP_PLUGIN, REDUCE_PLUGIN, MULTI_PASS_MERGE)
+                        .readLog())
+                .contains("intermediate segments", "OnDiskMerger: We have");
+    }
+
+    @Test
+    void freesRunsOfFailedReducerWhileItsJvmLives() throws Exception {
+        ReducerBarrier barrier = new ReducerBarrier(directory);
+        HadoopProcess job = startJob(REDUCE_PLUGIN, barrier.getJobOption(), "-D" + WordCountJob.KEEP_ALIVE + "=true");
+        ReducerBarrier.Attempt attempt = barrier.waitForAttempt(job, 0);
+        assertThat(Fixtures.sumMetric(sharedCluster, "HELD_CHUNKS")).isPositive();
+
+        barrier.failAttempt(0);
+
+        Fixtures.waitUntilEmpty(sharedCluster);
+        assertThat(ProcessHandle.of(attempt.processId())).isPresent();
+    }
+
+    @Test
+    void survivesKilledLenderAndRestartedOwner() throws Exception {
+        try (LocalCluster cluster = Fixtures.configureCluster(directory).start()) {
+            socket = cluster.getNode(0).getSocket();
+            ReducerBarrier barrier = new ReducerBarrier(directory);
+            HadoopProcess job = startJob(REDUCE_PLUGIN, barrier.getJobOption());
+            barrier.waitForAttempt(job, 0);
+            assertThat(cluster.getNode(1).getMetric("LENT_BYTES")).isPositive();
+
+            cluster.getNode(1).kill();
+            cluster.getNode(0).restart();
+            barrier.resumeAttempt(0);
+
+            job.waitForExit(0);
+            corpus.verifyOutput(getOutputDirectory());
+            assertThat(cluster.getNode(0).getMetric("REBUILT_BYTES_TOTAL")).isPositive();
+            Fixtures.waitUntilEmpty(cluster);
+        }
+    }
+
+    @Test
+    void failsAttemptWhenDataIsLost() throws Exception {
+        try (LocalCluster cluster =
+                Fixtures.configureCluster(directory).nodeCount(3).start()) {
+            socket = cluster.getNode(0).getSocket();
+            ReducerBarrier barrier = new ReducerBarrier(directory);
+            HadoopProcess job = startJob(REDUCE_PLUGIN, barrier.getJobOption());
+            barrier.waitForAttempt(job, 0);
+
+            Fixtures.eraseLentMemory(cluster.getNodes().subList(1, 3));
+            barrier.resumeAttempt(0);
+
+            job.waitForExit(1);
+            assertThat(job.readLog()).contains("Cannot read spill map_", "DataUnavailableException");
+            assertThat(getOutputDirectory().resolve("part-r-00000")).doesNotExist();
+            Fixtures.waitUntilEmpty(cluster);
+        }
+    }
+
+    @Test
+    void failsAttemptWhenTheClusterIsFull() throws Exception {
+        try (LocalCluster cluster = Fixtures.configureCluster(directory)
+                .nodeCount(1)
+                .diskBytes(16 * MIB)
+                .start()) {
+            socket = cluster.getNode(0).getSocket();
+            HadoopProcess job = startJob(REDUCE_PLUGIN);
+
+            job.waitForExit(1);
+            assertThat(job.readLog()).contains("Cannot write spill map_", "CapacityExceededException");
+            Fixtures.waitUntilEmpty(cluster);
+        }
+    }
+
+    /**
+     * Returns the bytes written to local files other than map and job output; job files and checksums account for
+     * about 1 MiB. Hadoop's statistics are cumulative within a JVM, so the last task's value is the total.
+     */
+    private static long getDiskSpillBytes(HadoopProcess job) {
+        return job.getLastTaskCounter(DISK_BYTES_WRITTEN)
+                - job.getCounter(MAP_OUTPUT_BYTES)
+                - job.getCounter("Bytes Written");
+    }
+
+    private HadoopProcess runJob(String... options) throws Exception {
+        HadoopProcess job = startJob(options);
+        job.waitForExit(0);
+        corpus.verifyOutput(getOutputDirectory());
+        return job;
+    }
+
+    private HadoopProcess startJob(String... options) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(
+                "-Dspongepool.socket=" + socket,
+                "-Dhadoop.tmp.dir=" + directory,
+                "-Dmapreduce.jobtracker.staging.root.dir=" + directory,
+                "-Dmapreduce.client.progressmonitor.pollinterval=50",
+                "-Dmapreduce.task.io.sort.mb=1",
+                "-Dmapreduce.reduce.memory.totalbytes=" + 10 * MIB));
+        arguments.addAll(List.of(options));
+        arguments.add(corpus.directory().toString());
+        arguments.add(directory.resolve("output-" + jobs.size()).toString());
+        HadoopProcess job = new HadoopProcess(
+                commandPrefix,
+                version.getClassPath(),
+                WordCountJob.class.getName(),
+                arguments,
+                directory.resolve("job-" + jobs.size() + ".log"));
+        jobs.add(job);
+        return job;
+    }
+
+    /** Returns the output directory of the latest job. */
+    private Path getOutputDirectory() {
+        return directory.resolve("output-" + (jobs.size() - 1));
+    }
+}
