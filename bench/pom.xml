@@ -10,6 +10,10 @@
   <artifactId>spongepool-bench</artifactId>
   <description>Benchmark scenarios and testbed</description>
 
+  <properties>
+    <hdfs.version>3.5.0</hdfs.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.spongepool</groupId>
@@ -30,6 +34,26 @@
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-api</artifactId>
+      <version>${hdfs.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-runtime</artifactId>
+      <version>${hdfs.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-minicluster</artifactId>
+      <version>${hdfs.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>redis.clients</groupId>
+      <artifactId>jedis</artifactId>
+      <version>7.5.3</version>
     </dependency>
   </dependencies>
 

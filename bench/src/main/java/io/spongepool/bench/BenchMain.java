@@ -7,6 +7,7 @@ import io.spongepool.bench.report.Report;
 import io.spongepool.bench.run.BenchRun;
 import io.spongepool.bench.run.EngineJob;
 import io.spongepool.bench.run.RunResult;
+import io.spongepool.bench.run.SpongepoolDeployment;
 import io.spongepool.bench.scenario.Scenario;
 import io.spongepool.bench.scenario.ScenarioProperties;
 import io.spongepool.bench.scenario.Store;
@@ -15,7 +16,6 @@ import io.spongepool.bench.testbed.HostShare;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.node.config.Units;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -57,6 +58,10 @@ public final class BenchMain implements Callable<Integer> {
 
     @Option(names = "--dir", description = "Where disk images and node directories go (default: ${DEFAULT-VALUE}).")
     Path directory = Path.of("/var/tmp");
+
+    @Option(names = "--log-dir", description = "Keep the nodes' logs in this directory.")
+    @Nullable
+    Path logDirectory;
 
     @Option(names = "--merge", description = "Combine the results that several hosts printed.")
     boolean merge;
@@ -113,17 +118,18 @@ public final class BenchMain implements Callable<Integer> {
         boolean partial = !hostOptions.hosts.isEmpty();
         (json || partial ? System.err : System.out).println(report.formatTable());
         if (json || partial) {
-            System.out.println(JSON.toJson(partial ? results : report));
+            System.out.println(JSON.toJson(
+                    partial ? new HostResult(hostOptions.index, hostOptions.hosts.size(), results.get(0)) : report));
         }
         return report.errors() + report.mismatches() == 0 ? 0 : 1;
     }
 
     private List<RunResult> readResults() throws IOException {
-        List<RunResult> results = new ArrayList<>();
+        List<HostResult> results = new ArrayList<>();
         for (String file : inputs) {
-            results.addAll(List.of(JSON.fromJson(Files.readString(Path.of(file)), RunResult[].class)));
+            results.add(HostResult.readFile(Path.of(file), JSON));
         }
-        return results;
+        return HostResult.extractRuns(results);
     }
 
     private List<RunResult> runScenario() throws IOException, InterruptedException {
@@ -152,11 +158,12 @@ public final class BenchMain implements Callable<Integer> {
                 for (Store store : scenario.stores()) {
                     System.err.println("Running " + inputs.get(0) + " (" + scenario.variant() + ") on " + store);
                     try (Cleanup scope = cleanup.createScope()) {
-                        results.add(new BenchRun(
-                                        new Testbed(scenario, share, directory.toAbsolutePath(), scope),
-                                        store,
-                                        engineJob)
-                                .run());
+                        Testbed testbed = new Testbed(scenario, share, directory.toAbsolutePath(), scope);
+                        if (logDirectory != null && store == Store.SPONGEPOOL) {
+                            Path destination = logDirectory.resolve(scenario.variant());
+                            scope.defer(() -> SpongepoolDeployment.copyLogs(testbed, destination));
+                        }
+                        results.add(new BenchRun(testbed, store, engineJob).run());
                     }
                 }
             }

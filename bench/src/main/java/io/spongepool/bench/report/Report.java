@@ -29,9 +29,11 @@ public record Report(
         List<RunSummary> summaries = variants.values().stream()
                 .flatMap(variant -> variant.stores().values().stream())
                 .toList();
+        // A task that fails early has a short spill time.
+        boolean valid = summaries.stream().allMatch(RunSummary::isValid);
         return new Report(
                 variants.values().stream()
-                        .filter(Variant::headline)
+                        .filter(variant -> valid && variant.headline())
                         .flatMap(variant -> Stream.ofNullable(variant.speedup()))
                         .min(Double::compare)
                         .orElse(null),
@@ -89,7 +91,9 @@ public record Report(
         });
         RunSummary spongepool = stores.get(Store.SPONGEPOOL.toString());
         return new Variant(
-                spongepool == null || competitorSeconds.isEmpty()
+                spongepool == null
+                                || competitorSeconds.isEmpty()
+                                || !stores.values().stream().allMatch(RunSummary::isValid)
                         ? null
                         : RunSummary.divide(Collections.min(competitorSeconds), spongepool.spillSeconds()),
                 results.get(0).headline(),

@@ -112,6 +112,10 @@ public record RunSummary(
                         .toList());
     }
 
+    boolean isValid() {
+        return errors.isEmpty() && mismatches == 0;
+    }
+
     static double divide(double dividend, double divisor) {
         return divisor == 0 ? 0 : dividend / divisor;
     }

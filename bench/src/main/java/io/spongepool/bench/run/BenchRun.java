@@ -63,7 +63,11 @@ public final class BenchRun {
         prepareActivities(deployment);
         waitForOtherHosts();
 
-        HostUsage usage = new HostUsage(recorder, servers);
+        // The first sample is the zero point of the counters, so it follows the warm-up of all hosts.
+        if (monitor != null) {
+            monitor.sampleNodes();
+        }
+        HostUsage usage = new HostUsage(recorder, servers, deployment.listMemoryDirectories());
         diskJobs.forEach(DiskJob::startMeasurement);
         long initialNetworkBytes = countNetworkBytes();
         runActivities(usage);
@@ -77,8 +81,14 @@ public final class BenchRun {
     }
 
     private Deployment deployStore() throws IOException, InterruptedException {
+        if ((store == Store.HDFS || store == Store.VALKEY)
+                && (testbed.getNetwork().isPresent() || testbed.share.isDistributed())) {
+            testbed.unenforcedLimits.add("link rate of " + store + " (its servers run on loopback)");
+        }
         return switch (store) {
             case SPONGEPOOL -> new SpongepoolDeployment(testbed);
+            case HDFS -> new HdfsDeployment(testbed);
+            case VALKEY -> new ValkeyDeployment(testbed);
             case DISK ->
                 node -> testbed.getDisks(node).stream().map(Path::toString).toList();
             case RAM_DISK -> {
@@ -140,7 +150,6 @@ public final class BenchRun {
         }
         if (deployment instanceof SpongepoolDeployment spongepool) {
             monitor = new ClusterMonitor(testbed, spongepool, recorder);
-            monitor.sampleNodes();
             prepareFaults(new FaultInjector(testbed, spongepool, monitor, recorder), writers, faults);
         }
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.testbed.Testbed;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,8 +42,7 @@ final class ClusterMonitor {
             latestMetrics.put(node, deployment.getNode(node).getMetrics());
             initialMetrics.putIfAbsent(node, requireNonNull(latestMetrics.get(node)));
             peakLentBytes.merge(node, getMetric(node, "LENT_BYTES"), Math::max);
-            residentBytes += HostUsage.readKibibyteField(
-                    Path.of("/proc/" + deployment.getNode(node).getProcessId() + "/status"), "VmRSS:");
+            residentBytes += HostUsage.readStatusBytes(deployment.getNode(node).getProcessId(), "VmRSS");
         }
         recorder.residentBytes.add(residentBytes);
         peakTotalLentBytes = Math.max(peakTotalLentBytes, sumMetric("LENT_BYTES"));

@@ -1,5 +1,6 @@
 package io.spongepool.bench.run;
 
+import io.spongepool.bench.testbed.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,31 +8,41 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** The CPU time of this process's servers and the memory of the whole host, as the operating system reports them. */
+/** The CPU time and memory of a store's servers, as the operating system reports them. */
 final class HostUsage {
+    /** A file that is deleted during the scan makes du fail, but its total is valid. */
+    private static final String TOTAL_SIZE_SCRIPT = "du -scB1 /dev/null \"$@\" 2>/dev/null | tail -n 1 | cut -f 1";
+
     private final RunRecorder recorder;
     private final Map<ProcessHandle, Duration> serverCpuTimes = new HashMap<>();
+    private final List<Path> memoryDirectories;
     private final long initialMemoryBytes;
 
-    /** Starts measuring. {@code servers} are the processes of the store. */
-    HostUsage(RunRecorder recorder, List<ProcessHandle> servers) throws IOException {
+    /** Starts measuring. */
+    HostUsage(RunRecorder recorder, List<ProcessHandle> servers, List<Path> memoryDirectories) throws IOException {
         this.recorder = recorder;
-        this.initialMemoryBytes = readUsedMemoryBytes();
+        this.memoryDirectories = memoryDirectories;
         servers.forEach(server ->
                 serverCpuTimes.put(server, server.info().totalCpuDuration().orElse(Duration.ZERO)));
+        this.initialMemoryBytes = measureMemoryBytes();
     }
 
-    /** Returns, in bytes, a field of a file in the format of /proc/meminfo. */
-    static long readKibibyteField(Path file, String name) throws IOException {
-        return Files.readAllLines(file).stream()
-                .filter(line -> line.startsWith(name))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                .sum();
+    /** Returns, in bytes, a memory field of a process's status file, or 0 if the process has exited. */
+    static long readStatusBytes(long processId, String field) {
+        try {
+            return Files.readAllLines(Path.of("/proc/" + processId + "/status")).stream()
+                    .filter(line -> line.startsWith(field + ":"))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                    .sum();
+        } catch (IOException e) {
+            return 0;
+        }
     }
 
     synchronized void sampleUsage() throws IOException {
-        recorder.recordMaximum("memory_growth_bytes", (double) (readUsedMemoryBytes() - initialMemoryBytes));
+        recorder.recordMaximum("memory_growth_bytes", (double) (measureMemoryBytes() - initialMemoryBytes));
         serverCpuTimes.replaceAll((server, previous) -> {
             Duration current = server.info().totalCpuDuration().orElse(previous);
             recorder.totals.merge("server_cpu_seconds", current.minus(previous).toMillis() / 1e3, Double::sum);
@@ -39,8 +50,12 @@ final class HostUsage {
         });
     }
 
-    private static long readUsedMemoryBytes() throws IOException {
-        Path file = Path.of("/proc/meminfo");
-        return readKibibyteField(file, "AnonPages:") + readKibibyteField(file, "Shmem:");
+    private long measureMemoryBytes() throws IOException {
+        Object[] arguments = Stream.concat(Stream.of(TOTAL_SIZE_SCRIPT, "sh"), memoryDirectories.stream())
+                .toArray();
+        return serverCpuTimes.keySet().stream()
+                        .mapToLong(server -> readStatusBytes(server.pid(), "RssAnon"))
+                        .sum()
+                + Long.parseLong(Commands.run("sh -c", arguments));
     }
 }

@@ -10,13 +10,16 @@ import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.config.Units;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Real node processes on a testbed. */
-final class SpongepoolDeployment implements Deployment {
+public final class SpongepoolDeployment implements Deployment {
     private static final int SEED_COUNT = 3;
 
     final LocalCluster cluster;
@@ -49,6 +52,14 @@ final class SpongepoolDeployment implements Deployment {
                         .getOrDefault("read-buffer.size", String.valueOf(defaults.getReadBufferBytes())));
     }
 
+    public static void copyLogs(Testbed testbed, Path destination) throws IOException {
+        Files.createDirectories(destination);
+        for (LocalNode node :
+                LocalCluster.open(testbed.directory.resolve("cluster")).getNodes()) {
+            Files.copy(node.getLogFile(), destination.resolve(node + ".log"), StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
     LocalNode getNode(NodeSpec node) {
         return cluster.getNode(testbed.nodes.indexOf(node));
     }
@@ -56,6 +67,11 @@ final class SpongepoolDeployment implements Deployment {
     @Override
     public List<String> getAddresses(NodeSpec node) {
         return List.of(getNode(node).getSocket().toString());
+    }
+
+    @Override
+    public List<Path> listMemoryDirectories() {
+        return cluster.getNodes().stream().map(LocalNode::getMemoryDirectory).toList();
     }
 
     private static Map<String, String> createSettings(Testbed testbed, NodeSpec node) {

@@ -4,7 +4,7 @@ import io.spongepool.node.config.Units;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
-/** A constant {@code A}, a uniform range {@code A..B}, or the harmonic series {@code A/i}. */
+/** A constant {@code A}, a uniform range {@code A..B}, or a harmonic series: {@code B/i}, or {@code A..B/i} from B down to A. */
 public record Distribution(long first, long last, boolean harmonic) {
     static Distribution parse(String text, ToLongFunction<String> parser) {
         boolean harmonic = text.endsWith("/i");
@@ -24,7 +24,7 @@ public record Distribution(long first, long last, boolean harmonic) {
     /** Returns the value of member {@code index} of {@code count}. */
     public long getValue(int index, int count) {
         return harmonic
-                ? Math.max(1, first / (index + 1))
+                ? Math.max(1, first == last ? first / (index + 1) : first + (last - first) / (index + 1))
                 : first + (long) ((double) (last - first) * index / Math.max(1, count - 1));
     }
 

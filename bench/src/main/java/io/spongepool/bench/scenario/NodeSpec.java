@@ -59,11 +59,11 @@ public record NodeSpec(
                 text -> Distribution.parse(text, parser));
     }
 
-    static List<NodeSpec> selectGroup(List<NodeSpec> nodes, String group) {
+    public static List<NodeSpec> selectGroup(List<NodeSpec> nodes, String group) {
         List<NodeSpec> members =
                 nodes.stream().filter(node -> node.group.equals(group)).toList();
         if (members.isEmpty()) {
-            throw new IllegalArgumentException("no node group has that name");
+            throw new IllegalArgumentException("no node group is named " + group);
         }
         return members;
     }

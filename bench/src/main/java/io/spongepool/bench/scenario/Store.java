@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Store {
     DISK,
     RAM_DISK,
+    HDFS,
+    VALKEY,
     SPONGEPOOL;
 
     @Override

@@ -65,6 +65,11 @@ public final class TaskMain implements Workload.Checkpoints {
     private Workload.StoreFactory createStoreFactory(Store store, List<String> addresses) throws IOException {
         return switch (store) {
             case SPONGEPOOL -> () -> new SpongepoolStore(Path.of(addresses.get(0)), task.name());
+            case VALKEY -> () -> new ValkeyStore(addresses, task.name());
+            case HDFS -> {
+                SpillStore hdfs = new HdfsStore(HdfsStore.connect(addresses.get(0)), task.name());
+                yield () -> hdfs;
+            }
             case DISK, RAM_DISK -> () -> new LocalFileStore(addresses, task.name());
         };
     }

@@ -1,0 +1,221 @@
+package io.spongepool.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import io.spongepool.bench.testbed.Commands;
+import io.spongepool.node.cluster.Launcher;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the command as a process, with real nodes and tasks. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BenchCommandTest {
+    private static final long SPILLED_BYTES = 64 << 20;
+    private static final long MAX_CHECKSUM_BYTES = SPILLED_BYTES / 1000;
+
+    private final List<Process> processes = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    private Path scenario;
+    private Path testbedDirectory;
+
+    @BeforeEach
+    void writeScenario() throws IOException {
+        testbedDirectory = Files.createDirectory(directory.resolve("t"));
+        scenario = Files.writeString(directory.resolve("scenario.properties"), """
+                warm-up = 0s
+                nodes.owners.memory = 0
+                nodes.lenders.count = 3
+                nodes.lenders.memory = 64 MiB
+                nodes.disk-size = 2 GiB
+                setting.chunk.size = 128 KiB
+                setting.staging.size = 8 MiB
+                setting.read-buffer.size = 8 MiB
+                tasks.reducer.size = 64 MiB
+                tasks.reducer.run-size = 4 MiB..8 MiB
+                """);
+    }
+
+    @AfterEach
+    void stopProcesses() throws InterruptedException {
+        for (Process process : processes) {
+            process.destroy();
+            process.waitFor();
+        }
+    }
+
+    @Test
+    void comparesStoresWhileLenderIsKilled() throws Exception {
+        JsonObject report = readReport(startScenario("--json", "--set", "fault.lender.action=kill"));
+
+        assertThat(report.get("speedup").getAsDouble()).isPositive();
+        assertThat(getCounter(report, "APPENDED_BYTES_TOTAL"))
+                .isBetween(SPILLED_BYTES, SPILLED_BYTES + MAX_CHECKSUM_BYTES);
+        assertThat(getCounter(report, "REMOTE_PLACEMENTS_TOTAL")).isPositive();
+        assertThat(testbedDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void limitsBaselineToDiskRateAndPageCache() throws Exception {
+        JsonObject report = readReport(startScenario(
+                "--json", "--set=stores=disk", "--set=nodes.disk-rate=64 MiB/s", "--set=tasks.reducer.size=192 MiB"));
+
+        assumeTrue(report.getAsJsonArray("unenforced_limits").isEmpty(), "Needs root and cgroup v1");
+        // At least 128 MiB do not fit in the page cache, and are written and read at 64 MiB/s.
+        assertThat(getSummary(report, "disk").get("spill_seconds").getAsDouble())
+                .isGreaterThan(3);
+    }
+
+    @Test
+    void removesTestbedAfterSignal() throws Exception {
+        Process process = startScenario(
+                "--set=stores=spongepool", "--set=tasks.reducer.repeat-for=200s", "--set=nodes.disk-rate=64 MiB/s");
+        await().atMost(Duration.ofMinutes(2))
+                .ignoreExceptions()
+                .until(() -> process.children().anyMatch(BenchCommandTest::isTaskProcess));
+        List<ProcessHandle> children = process.children().toList();
+
+        process.destroy();
+        process.waitFor();
+
+        await().untilAsserted(() ->
+                assertThat(children).noneMatch(child -> child.info().command().isPresent()));
+        assertThat(testbedDirectory).isEmptyDirectory();
+        assertThat(Files.readString(Path.of("/proc/mounts"))).doesNotContain(testbedDirectory.toString());
+    }
+
+    @Test
+    void rejectsTruncatedResultFile() throws Exception {
+        assertThat(startBench("--merge", Files.createFile(directory.resolve("empty.json")))
+                        .waitFor())
+                .isEqualTo(2);
+    }
+
+    @Test
+    @Tag("long")
+    void measuresPeerStores() throws Exception {
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", "command -v valkey-server")
+                                .start()
+                                .waitFor()
+                        == 0,
+                "Needs valkey-server");
+
+        JsonObject report = readReport(
+                startScenario("--json", "--set=stores=hdfs,valkey", "--set=tasks.reducer.compute-rate=32 MiB/s"));
+
+        for (String store : List.of("hdfs", "valkey")) {
+            assertThat(getSummary(report, store)
+                            .getAsJsonObject("measurements")
+                            .get("memory_growth_bytes")
+                            .getAsLong())
+                    .as("two copies in " + store)
+                    .isGreaterThan(2 * SPILLED_BYTES * 9 / 10);
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void mergesResultsOfAllHostsAndRejectsFewer() throws Exception {
+        Commands.run("env", Launcher.getScript(), "credentials", "generate", "--dir", directory.resolve("tls"));
+        long startSeconds = Instant.now().getEpochSecond() + 45;
+        int port;
+        try (ServerSocket socket = new ServerSocket(0)) {
+            port = socket.getLocalPort();
+        }
+        for (int index = 0; index < 4; index++) {
+            startScenario(
+                    "--set=stores=spongepool",
+                    "--set=setting.network.bind=auto",
+                    "--hosts=127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4",
+                    "--host-index=" + index,
+                    "--port=" + port,
+                    "--tls-dir=" + directory.resolve("tls"),
+                    "--start-at=" + startSeconds,
+                    "--hold=20s");
+        }
+        List<Object> arguments = new ArrayList<>(List.of("--merge", "--json"));
+        for (int index = 0; index < 4; index++) {
+            arguments.add(Files.write(
+                    directory.resolve(index + ".json"),
+                    processes.get(index).getInputStream().readAllBytes()));
+        }
+
+        JsonObject report = readReport(startBench(arguments.toArray()));
+
+        assertThat(getCounter(report, "APPENDED_BYTES_TOTAL"))
+                .isBetween(SPILLED_BYTES, SPILLED_BYTES + MAX_CHECKSUM_BYTES);
+        assertThat(getCounter(report, "ADMITTED_BYTES_TOTAL")).isPositive();
+        assertThat(startBench(arguments.subList(0, arguments.size() - 1).toArray())
+                        .waitFor())
+                .isEqualTo(2);
+    }
+
+    private Process startScenario(String... options) throws IOException {
+        return startBench(Stream.concat(Stream.of(scenario, "--dir", testbedDirectory), Stream.of(options))
+                .toArray());
+    }
+
+    private Process startBench(Object... arguments) throws IOException {
+        Process process = new ProcessBuilder(
+                        Stream.concat(Stream.of(Launcher.getScript(), "bench"), Stream.of(arguments))
+                                .map(String::valueOf)
+                                .toList())
+                .redirectError(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("errors.log").toFile()))
+                .start();
+        processes.add(process);
+        return process;
+    }
+
+    private JsonObject readReport(Process process) throws Exception {
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor())
+                .as("%s", Files.readString(directory.resolve("errors.log")))
+                .isZero();
+        return JsonParser.parseString(output).getAsJsonObject();
+    }
+
+    private static boolean isTaskProcess(ProcessHandle process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))
+                    .contains("TaskMain");
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static JsonObject getSummary(JsonObject report, String store) {
+        return report.getAsJsonObject("variants")
+                .getAsJsonObject("default")
+                .getAsJsonObject("stores")
+                .getAsJsonObject(store);
+    }
+
+    private static long getCounter(JsonObject report, String name) {
+        return getSummary(report, "spongepool")
+                .getAsJsonObject("counters")
+                .get(name)
+                .getAsLong();
+    }
+}

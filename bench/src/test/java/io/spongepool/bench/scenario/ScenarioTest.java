@@ -1,0 +1,83 @@
+package io.spongepool.bench.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ScenarioTest {
+    @ParameterizedTest
+    @MethodSource("listBuiltInNames")
+    void parsesAndDocumentsBuiltInScenario(String name) throws IOException {
+        assertThat(parseVariants(name, Map.of())).isNotEmpty();
+        assertThat(Files.readString(Path.of("../docs/benchmarks.md"))).contains("`" + name + "`");
+    }
+
+    @Test
+    void appliesInheritanceVariantsAndOverrides(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("my cluster.properties"),
+                "\uFEFFextends = single \r\nnodes.lenders.count = 2 \r\nvariant.a.tasks.reducer.size = 1g\r\nvariant.b.nodes.disks = 4\r\n");
+
+        List<Scenario> variants = parseVariants(file.toString(), Map.of("nodes.lenders.memory", "1m..3 MiB"));
+
+        assertThat(variants)
+                .extracting(variant -> variant.tasks().get(0).sizeBytes())
+                .containsExactly(1L << 30, 8L << 30);
+        assertThat(variants)
+                .extracting(variant -> variant.nodes().get(0).diskCount())
+                .containsExactly(1, 4);
+        assertThat(NodeSpec.selectGroup(variants.get(0).nodes(), "lenders"))
+                .extracting(NodeSpec::memoryBytes)
+                .containsExactly(1L << 20, 3L << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "tasks.reducer.sise, 1g, tasks.reducer.sise",
+        "tasks.reducer.run-size, 0, tasks.reducer.run-size",
+        "tasks.reducer.nodes, workers, workers",
+        "tasks.reducer.kill-fraction, NaN, from 0 to 1",
+        "nodes.lenders.count, 0, nodes.lenders.count",
+        "fault.first.action, reboot, partition",
+        "stores, tape, ram-disk",
+        "extends, absent, absent"
+    })
+    void rejectsInvalidValue(String key, String value, String expectedText) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseVariants("single", Map.of(key, value)))
+                .withMessageContaining(expectedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 60, 60, 60", "10..30, 10, 20, 30", "60/i, 60, 30, 20", "10..70/i, 70, 40, 30"})
+    void spreadsDistributionOverMembers(String text, long first, long second, long third) {
+        Distribution sizes = Distribution.parsePositiveSize(text);
+
+        assertThat(IntStream.range(0, 3).mapToLong(index -> sizes.getValue(index, 3)))
+                .containsExactly(first, second, third);
+    }
+
+    static Stream<String> listBuiltInNames() {
+        return Stream.of(Path.of("src/main/resources/scenarios").toFile().list())
+                .filter(name -> name.endsWith(".properties"))
+                .map(name -> name.replace(".properties", ""));
+    }
+
+    private static List<Scenario> parseVariants(String source, Map<String, String> overrides) throws IOException {
+        return ScenarioProperties.load(source, overrides).expandVariants().entrySet().stream()
+                .map(entry -> Scenario.parse(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+}
