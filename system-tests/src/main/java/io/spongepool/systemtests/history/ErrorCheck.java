@@ -1,0 +1,102 @@
+package io.spongepool.systemtests.history;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides whether the recorded faults permit a failed call (P1, P4, P6), and whether its error is explicit (P2). */
+final class ErrorCheck {
+    private static final long RESTART_LIMIT_MILLIS = 30_000;
+    /** The default lease of 45 s, less the renewal interval. */
+    private static final long LEASE_LIMIT_MILLIS = 40_000;
+
+    private static final long SAMPLE_WINDOW_MILLIS = 2_000;
+    /** Covers the largest chunk, the writes in flight and the allocation unit of a disk. */
+    private static final long MIN_FREE_BYTES = 64L << 20;
+
+    private final History history;
+    private final Report report;
+
+    ErrorCheck(History history, Report report) {
+        this.history = history;
+        this.report = report;
+    }
+
+    void checkError(Interval call, String error, long fileCreateMillis) {
+        List<Interval> faults = history.listNodeFaults().stream()
+                .filter(fault -> fault.hasOverlap(fileCreateMillis, call.getEndMillis()))
+                .toList();
+        List<Interval> ownerFaults = faults.stream()
+                .filter(fault -> fault.getNodeIndex() == call.getNodeIndex())
+                .toList();
+        Report.Rule rule = ownerFaults.stream().anyMatch(fault -> fault.getOperation() == Operation.CRASH)
+                ? Report.Rule.P6
+                : Report.Rule.P1;
+        boolean permitted = false;
+        switch (error.split(":", 2)[0]) {
+            case "CapacityExceededException" -> {
+                rule = Report.Rule.P4;
+                permitted = isClusterFull(call);
+            }
+            case "NodeUnavailableException" ->
+                permitted = ownerFaults.stream().anyMatch(fault -> isNodeUnresponsive(fault, call));
+            case "DataUnavailableException" ->
+                permitted = hasDoubleFault(faults, call.getNodeIndex())
+                        || ownerFaults.stream().anyMatch(fault -> canLoseData(fault, call));
+            default -> rule = Report.Rule.P2;
+        }
+        if (permitted) {
+            report.addCount("permitted_error_count", 1);
+        } else {
+            report.addViolation(rule, call + " failed with " + error);
+        }
+    }
+
+    private static boolean isNodeUnresponsive(Interval ownerFault, Interval call) {
+        return (ownerFault.getOperation() == Operation.CRASH || ownerFault.getOperation() == Operation.PAUSE)
+                && ownerFault.getOverlapMillis(0, call.getEndMillis()) > RESTART_LIMIT_MILLIS;
+    }
+
+    private static boolean canLoseData(Interval ownerFault, Interval call) {
+        return ownerFault.getOperation() == Operation.STORAGE_FAULT
+                || ownerFault.getOverlapMillis(0, call.getEndMillis()) > LEASE_LIMIT_MILLIS;
+    }
+
+    private static boolean hasDoubleFault(List<Interval> faults, int ownerIndex) {
+        List<Interval> holderFaults = faults.stream()
+                .filter(fault -> fault.getNodeIndex() != ownerIndex)
+                .toList();
+        return holderFaults.stream()
+                .anyMatch(first -> holderFaults.stream()
+                        .anyMatch(second ->
+                                !first.begin().actor().equals(second.begin().actor())
+                                        && first.getOverlapMillis(second.getStartMillis(), second.getEndMillis()) > 0));
+    }
+
+    /** There is room if the owner, or two other machines, had unreserved disk space throughout the call. */
+    private boolean isClusterFull(Interval call) {
+        Set<String> machinesWithRoom = new HashSet<>();
+        boolean ownerFull = false;
+        for (int nodeIndex : history.getSampledNodes()) {
+            List<Sample> samples = history.listSamples(
+                    nodeIndex,
+                    call.getStartMillis() - SAMPLE_WINDOW_MILLIS,
+                    call.getEndMillis() + SAMPLE_WINDOW_MILLIS);
+            boolean full = samples.stream()
+                    .anyMatch(sample -> sample.getValue("DISK_AVAILABLE_BYTES") - sample.getValue("BACKING_BYTES")
+                            < MIN_FREE_BYTES);
+            if (nodeIndex == call.getNodeIndex()) {
+                ownerFull = full;
+            } else if (!full && !samples.isEmpty() && isReachable(nodeIndex, call)) {
+                machinesWithRoom.add(samples.get(0).machineId());
+            }
+        }
+        return ownerFull && machinesWithRoom.size() < 2;
+    }
+
+    private boolean isReachable(int nodeIndex, Interval call) {
+        return history.listNodeFaults().stream()
+                .noneMatch(fault -> (fault.getNodeIndex() == nodeIndex || fault.getNodeIndex() == call.getNodeIndex())
+                        && fault.hasOverlap(call.getStartMillis(), call.getEndMillis()));
+    }
+}

@@ -1,0 +1,140 @@
+package io.spongepool.systemtests.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.client.AdminClient;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Records a node's metrics beside the memory, descriptors, tmpfs and disk space that the operating system reports. */
+@Command(name = "NodeSampler", description = "Samples one node every second until SIGTERM. Start it before any task.")
+public final class NodeSampler implements Callable<Integer> {
+    private static final long INTERVAL_MILLIS = 1000;
+
+    @Option(
+            names = "--config",
+            required = true,
+            description =
+                    "A configuration file that sets node.socket, node.pid-file, memory.directory and disk.directories.")
+    Path configFile = Path.of("");
+
+    @Option(names = "--node", required = true, description = "The node's index in the history.")
+    int nodeIndex;
+
+    @Option(names = "--history", required = true, description = "The output directory.")
+    Path historyDirectory = Path.of("");
+
+    private NodeSampler() {}
+
+    NodeSampler(Path configFile, int nodeIndex, Path historyDirectory) {
+        this.configFile = configFile;
+        this.nodeIndex = nodeIndex;
+        this.historyDirectory = historyDirectory;
+    }
+
+    public static void main(String[] arguments) {
+        ToolRunner.runTool(new NodeSampler(), arguments);
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        recordSample();
+        sampleUntilInterrupted();
+        return 0;
+    }
+
+    void sampleUntilInterrupted() {
+        while (true) {
+            try {
+                Thread.sleep(INTERVAL_MILLIS);
+                recordSample();
+            } catch (IOException e) {
+                // The node is down. The checker reports missing samples.
+            } catch (InterruptedException e) {
+                return;
+            }
+        }
+    }
+
+    synchronized Sample recordSample() throws IOException {
+        Properties config = parseProperties(Files.readString(configFile));
+        Map<String, Long> values = new TreeMap<>();
+        Path process = Path.of(
+                "/proc",
+                Files.readString(Path.of(getSetting(config, "node.pid-file"))).strip());
+        Properties status = parseProperties(Files.readString(process.resolve("status")));
+        values.put(Sample.ANONYMOUS_BYTES, parseStatusField(status, "RssAnon") << 10);
+        values.put(Sample.PEAK_RESIDENT_BYTES, parseStatusField(status, "VmHWM") << 10);
+        values.put(Sample.THREADS, parseStatusField(status, "Threads"));
+        try (Stream<Path> descriptors = Files.list(process.resolve("fd"))) {
+            values.put(Sample.DESCRIPTORS, descriptors.count());
+        } catch (UncheckedIOException e) {
+            throw new IOException("Cannot list the descriptors of " + process, e);
+        }
+        values.put(Sample.TMPFS_BYTES, measureAllocatedBytes(getSetting(config, "memory.directory")));
+        values.put(Sample.DISK_BYTES, measureAllocatedBytes(getSetting(config, "disk.directories")));
+        try (AdminClient admin = AdminClient.open(Path.of(getSetting(config, "node.socket")))) {
+            Properties metrics = parseProperties(admin.getStatus("metrics"));
+            metrics.remove("STATE");
+            metrics.forEach((name, value) -> values.put((String) name, Long.valueOf((String) value)));
+        }
+        Sample sample = new Sample(
+                System.currentTimeMillis(), config.getProperty("machine.id", "machine-" + nodeIndex), values);
+        try (HistoryWriter writer = new HistoryWriter(historyDirectory, "node-" + nodeIndex)) {
+            writer.recordEvent(
+                    Event.Phase.OK,
+                    Operation.SAMPLE,
+                    nodeIndex,
+                    sample.machineId(),
+                    Event.Extent.NONE,
+                    sample.formatValues());
+        }
+        return sample;
+    }
+
+    private String getSetting(Properties config, String key) {
+        return requireNonNull(config.getProperty(key), () -> configFile + " does not set " + key)
+                .strip();
+    }
+
+    private static long parseStatusField(Properties status, String name) throws IOException {
+        String value = status.getProperty(name);
+        if (value == null) {
+            throw new IOException("The process has exited: its status has no field " + name);
+        }
+        return parseFirstNumber(value);
+    }
+
+    /** Uses du, because the JDK does not report the allocated blocks of a sparse file. */
+    private static long measureAllocatedBytes(String directories) throws IOException {
+        long totalBytes = 0;
+        for (String directory : directories.split(",", -1)) {
+            if (!directory.isBlank()) {
+                // A file that is deleted during the scan makes du exit with 1, but its total is valid.
+                totalBytes += parseFirstNumber(Commands.runCommand(
+                        "sh", "-c", "du -scDB1 \"$0\" 2>/dev/null || [ $? = 1 ]", directory.strip()));
+            }
+        }
+        return totalBytes;
+    }
+
+    private static long parseFirstNumber(String text) {
+        return Long.parseLong(text.split("\\s", 2)[0]);
+    }
+
+    private static Properties parseProperties(String text) throws IOException {
+        Properties properties = new Properties();
+        properties.load(new StringReader(text));
+        return properties;
+    }
+}

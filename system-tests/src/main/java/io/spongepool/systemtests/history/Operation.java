@@ -1,0 +1,37 @@
+package io.spongepool.systemtests.history;
+
+/** The subject of an {@link Event}. */
+enum Operation {
+    OPEN_SESSION,
+    CREATE,
+    WRITE,
+    SYNC,
+    SEAL,
+    READ,
+    DELETE,
+    CLOSE_SESSION,
+
+    /** SIGKILL of the load process that the actor names. */
+    TASK_KILL,
+    /** SIGSTOP until SIGCONT of the load process that the actor names. */
+    TASK_PAUSE,
+    /** A node is down. The interval ends when it runs again or its chunks are repaired. */
+    CRASH,
+    PAUSE,
+    PARTITION,
+    /** Corruption or I/O errors in a node's memory or disk directories. */
+    STORAGE_FAULT,
+    /** A reclaim or drain, until the node may lend again. The length is the lent byte count to keep. */
+    RECLAIM,
+    /** A node's metrics and operating system figures, as {@code NAME=VALUE} pairs in the detail. */
+    SAMPLE;
+
+    boolean isClientCall() {
+        return compareTo(CLOSE_SESSION) <= 0;
+    }
+
+    /** For these operations the actor is the node's {@code machine.id}. */
+    boolean isNodeFault() {
+        return this == CRASH || this == PAUSE || this == PARTITION || this == STORAGE_FAULT;
+    }
+}

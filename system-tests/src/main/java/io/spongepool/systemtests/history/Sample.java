@@ -1,0 +1,44 @@
+package io.spongepool.systemtests.history;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A node's own metrics and the operating system's figures ({@code OS_*}) at one time. */
+record Sample(long timeMillis, String machineId, Map<String, Long> values) {
+    static final String ANONYMOUS_BYTES = "OS_ANONYMOUS_BYTES";
+    static final String PEAK_RESIDENT_BYTES = "OS_PEAK_RESIDENT_BYTES";
+    static final String TMPFS_BYTES = "OS_TMPFS_BYTES";
+    static final String DISK_BYTES = "OS_DISK_BYTES";
+    static final String DESCRIPTORS = "OS_DESCRIPTORS";
+    static final String THREADS = "OS_THREADS";
+
+    static Sample parseEvent(Event event) {
+        return new Sample(
+                event.timeMillis(),
+                event.actor(),
+                Arrays.stream(event.detail().split(" "))
+                        .map(pair -> pair.split("=", 2))
+                        .collect(Collectors.toMap(pair -> pair[0].intern(), pair -> Long.valueOf(pair[1]))));
+    }
+
+    long getValue(String name) {
+        return requireNonNull(values.get(name), () -> "The sample has no value " + name);
+    }
+
+    String formatValues() {
+        return values.entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + entry.getValue())
+                .collect(Collectors.joining(" "));
+    }
+
+    List<String> listValuesAbove(Map<String, Long> limits) {
+        return limits.entrySet().stream()
+                .filter(limit -> getValue(limit.getKey()) > limit.getValue())
+                .map(limit -> limit.getKey() + "=" + getValue(limit.getKey()) + " (limit " + limit.getValue() + ")")
+                .toList();
+    }
+}

@@ -1,0 +1,246 @@
+package io.spongepool.systemtests.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Adds one defect at a time to a valid history, in which a task on node 0 has written and read a file. */
+class HistoryCheckerTest {
+    private static final String TASK = "load.0";
+    private static final int LENGTH = 100_000;
+    private static final long GIB = 1L << 30;
+    private static final FileContent CONTENT = new FileContent(TASK, 1);
+
+    private final List<Event> events = new ArrayList<>();
+    private long nowMillis;
+
+    @BeforeEach
+    void addValidPrefix() {
+        addSample(0, Map.of());
+        addCall(Operation.CREATE, new Event.Extent(1, 0, 0, 0), Event.Extent.NONE, "");
+        addCall(
+                Operation.WRITE,
+                new Event.Extent(1, 0, LENGTH, CONTENT.computeChecksum(0, LENGTH)),
+                Event.Extent.NONE,
+                "");
+        addRead(LENGTH, CONTENT.computeChecksum(0, LENGTH), "");
+    }
+
+    @Test
+    void acceptsValidHistory() {
+        assertViolations();
+    }
+
+    @Test
+    void rejectsEmptyHistory() {
+        events.clear();
+        assertThat(listViolatedRules()).containsExactly(Report.Rule.EVIDENCE);
+    }
+
+    @Test
+    void rejectsTaskThatNeverEnds() {
+        assertThat(listViolatedRules()).containsExactly(Report.Rule.EVIDENCE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"load.1, 1, 0", "load.0, 2, 0", "load.0, 1, 1"})
+    void rejectsForeignOrShiftedBytes(String taskName, int fileIndex, long offset) {
+        addRead(LENGTH, new FileContent(taskName, fileIndex).computeChecksum(offset, LENGTH), "");
+        assertViolations(Report.Rule.P2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, P1", "1, P2"})
+    void rejectsWrongFileLength(int extraBytes, Report.Rule rule) {
+        addRead(LENGTH + extraBytes, CONTENT.computeChecksum(0, LENGTH + extraBytes), "");
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "machine-2, false, DataUnavailableException,",
+        "machine-1, false, DataUnavailableException, P1",
+        "machine-2, true, DataUnavailableException, P1",
+        "machine-2, false, NullPointerException, P2"
+    })
+    void permitsDataLossOnlyWhileTwoMachinesAreFaulty(
+            String secondMachine, boolean repaired, String error, Report.Rule rule) {
+        addFault(Event.Phase.BEGIN, Operation.CRASH, 1, "machine-1");
+        if (repaired) {
+            addFault(Event.Phase.OK, Operation.CRASH, 1, "machine-1");
+        }
+        addFault(Event.Phase.BEGIN, Operation.PARTITION, 2, secondMachine);
+        addRead(0, 0, error);
+        assertViolations(rule);
+    }
+
+    @Test
+    void rejectsWrongBytesBeforePermittedError() {
+        addFault(Event.Phase.BEGIN, Operation.STORAGE_FAULT, 0, "machine-0");
+        addRead(10, CONTENT.computeChecksum(0, 10) ^ 1, "DataUnavailableException");
+        assertViolations(Report.Rule.P2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"29, NodeUnavailableException, P6", "31, NodeUnavailableException,", "31, DataUnavailableException, P6"
+    })
+    void rejectsErrorDuringShortOwnerRestart(long outageSeconds, String error, Report.Rule rule) {
+        addFault(Event.Phase.BEGIN, Operation.CRASH, 0, "machine-0");
+        nowMillis += outageSeconds * 1000;
+        addRead(0, 0, error);
+        addFault(Event.Phase.OK, Operation.CRASH, 0, "machine-0");
+        assertViolations(rule);
+    }
+
+    @Test
+    void rejectsCallThatNeverReturns() {
+        addEvent(Event.Phase.BEGIN, Operation.SYNC, 0, TASK, Event.Extent.NONE, "");
+        nowMillis += 61_000;
+        assertViolations(Report.Rule.LIVENESS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0,", "0, 1, 0,", "1, 0, 0, P4", "0, 1, 1, P4"})
+    void rejectsRefusalWhileDisksHaveRoom(long ownerGib, long firstHolderGib, long secondHolderGib, Report.Rule rule) {
+        addSample(1, Map.of());
+        addSample(2, Map.of());
+        nowMillis += 10_000;
+        addSample(0, Map.of("DISK_AVAILABLE_BYTES", ownerGib * GIB));
+        addSample(1, Map.of("DISK_AVAILABLE_BYTES", firstHolderGib * GIB));
+        addSample(2, Map.of("DISK_AVAILABLE_BYTES", secondHolderGib * GIB));
+        addCall(Operation.SYNC, Event.Extent.NONE, Event.Extent.NONE, "CapacityExceededException: full");
+        nowMillis += 10_000;
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 100, 0,", "4, 100, 0, P3", "5, 100, 0, P3", "3, 121, 0, P3", "3, 100, 4, P3"})
+    void rejectsLateOrIncompleteReclaim(
+            long lentGibAfter3Seconds, long finishSeconds, long finalAnonymousGib, Report.Rule rule) {
+        addLenderSample(4, 4);
+        addFault(Event.Phase.BEGIN, Operation.RECLAIM, 0, "machine-0");
+        nowMillis += 3000;
+        addLenderSample(lentGibAfter3Seconds, 4);
+        nowMillis += (finishSeconds - 3) * 1000;
+        addLenderSample(0, finalAnonymousGib);
+        nowMillis += 30_000;
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HELD_CHUNKS", Sample.TMPFS_BYTES, Sample.DISK_BYTES, Sample.ANONYMOUS_BYTES})
+    void rejectsLeakAfterLastTask(String name) {
+        addFault(Event.Phase.BEGIN, Operation.TASK_KILL, 0, "load");
+        nowMillis += 61_000;
+        addSample(0, Map.of(name, GIB));
+        assertThat(listViolatedRules()).containsExactly(Report.Rule.P5);
+    }
+
+    @Test
+    void rejectsSessionWithoutTask() {
+        addSample(0, Map.of("SESSIONS", 2L));
+        assertViolations(Report.Rule.P5);
+    }
+
+    @Test
+    void mergesHostsAndIgnoresTruncatedLastLine(@TempDir Path firstHost, @TempDir Path secondHost) throws IOException {
+        assertViolations();
+        Map<Boolean, String> texts = events.stream()
+                .collect(Collectors.partitioningBy(
+                        event -> event.operation().isClientCall(),
+                        Collectors.mapping(event -> event.formatLine() + "\n", Collectors.joining())));
+        Files.writeString(firstHost.resolve("task.history"), texts.get(true) + "17\tBEG");
+        Files.writeString(secondHost.resolve("node.history"), texts.get(false));
+        Report report = HistoryChecker.checkHistory(History.readDirectories(List.of(firstHost, secondHost)));
+        assertThat(report.getViolations()).isEmpty();
+        assertThat(report.getMeasurement("read_bytes")).isEqualTo(LENGTH);
+
+        Files.writeString(secondHost.resolve("node.history"), "17\tBEG\n");
+        assertThatThrownBy(() -> History.readDirectories(List.of(secondHost))).hasMessageContaining("node.history:1");
+    }
+
+    /** Ends the task and leaves all nodes idle. A null rule stands for no violation. */
+    private void assertViolations(Report.Rule... expectedRules) {
+        addCall(Operation.CLOSE_SESSION, Event.Extent.NONE, Event.Extent.NONE, "");
+        IntStream.range(0, 3).forEach(nodeIndex -> addSample(nodeIndex, Map.of()));
+        assertThat(listViolatedRules())
+                .isEqualTo(Arrays.stream(expectedRules)
+                        .filter(rule -> rule != null)
+                        .toList());
+    }
+
+    private List<Report.Rule> listViolatedRules() {
+        return HistoryChecker.checkHistory(new History(events)).getViolations().stream()
+                .map(Report.Violation::rule)
+                .distinct()
+                .toList();
+    }
+
+    private void addRead(int receivedBytes, long checksum, String error) {
+        addCall(
+                Operation.READ,
+                new Event.Extent(1, 0, 2 * LENGTH, 0),
+                new Event.Extent(1, 0, receivedBytes, checksum),
+                error);
+    }
+
+    private void addCall(Operation operation, Event.Extent request, Event.Extent result, String error) {
+        addEvent(Event.Phase.BEGIN, operation, 0, TASK, request, "");
+        addEvent(error.isEmpty() ? Event.Phase.OK : Event.Phase.ERROR, operation, 0, TASK, result, error);
+    }
+
+    private void addFault(Event.Phase phase, Operation operation, int nodeIndex, String actor) {
+        addEvent(phase, operation, nodeIndex, actor, Event.Extent.NONE, "");
+    }
+
+    private void addLenderSample(long lentGib, long anonymousGib) {
+        addSample(
+                0,
+                Map.of(
+                        "LENT_BYTES",
+                        lentGib * GIB,
+                        "LENT_RESIDENT_BYTES",
+                        lentGib * GIB,
+                        Sample.ANONYMOUS_BYTES,
+                        anonymousGib * GIB));
+    }
+
+    private void addSample(int nodeIndex, Map<String, Long> nonzeroValues) {
+        Map<String, Long> values = new TreeMap<>(nonzeroValues);
+        Stream.concat(
+                        CleanupCheck.ZERO_WHEN_IDLE.stream(),
+                        Stream.of(
+                                Sample.ANONYMOUS_BYTES, Sample.TMPFS_BYTES, Sample.DISK_BYTES, "DISK_AVAILABLE_BYTES"))
+                .forEach(name -> values.putIfAbsent(name, 0L));
+        Sample sample = new Sample(nowMillis, "machine-" + nodeIndex, values);
+        addEvent(
+                Event.Phase.OK,
+                Operation.SAMPLE,
+                nodeIndex,
+                sample.machineId(),
+                Event.Extent.NONE,
+                sample.formatValues());
+    }
+
+    private void addEvent(
+            Event.Phase phase, Operation operation, int nodeIndex, String actor, Event.Extent extent, String detail) {
+        events.add(new Event(nowMillis++, phase, operation, nodeIndex, actor, extent, detail));
+    }
+}

@@ -1,0 +1,128 @@
+package io.spongepool.systemtests.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.protocol.Tier;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StorageFaultTest extends FaultTestBase {
+    /** Remote chunks are rebuilt from parity. The owner's own chunks have none, so their reads must fail. */
+    @Tag("long")
+    @ParameterizedTest
+    @EnumSource
+    void neverReturnsCorruptBytes(Tier tier) throws Exception {
+        errorsExpected = tier == Tier.LOCAL_MEMORY || tier == Tier.LOCAL_DISK;
+        corruptTier(tier);
+        cluster.finishLoads();
+        assertThat(cluster.sumMetric("CORRUPT_CHUNKS_TOTAL")).isPositive();
+    }
+
+    @Test
+    void reclaimsCorruptLentMemory() throws Exception {
+        corruptTier(Tier.REMOTE_MEMORY);
+        cluster.startReclaim(LENDER, 0);
+        cluster.finishReclaims();
+        cluster.finishLoads();
+        assertThat(cluster.sumMetric("REBUILT_BYTES_TOTAL")).isPositive();
+    }
+
+    @Tag("long")
+    @ParameterizedTest
+    @ValueSource(ints = {OWNER, LENDER})
+    void skipsFullDirectoryAndUsesItAgain(int nodeIndex) throws Exception {
+        TestDisk disk = startWithSecondDirectory(nodeIndex);
+        disk.fillFreeSpace();
+        cluster.startLoad(OWNER, "--data=384m").waitUntilReady();
+        waitForProgress();
+        disk.releaseFilledSpace();
+        Instant releaseTime = Instant.now();
+        cluster.startLoad(OWNER, "--rate=16m");
+        RecordedCluster.waitUntil(
+                "the node creates a file in the recovered directory",
+                Duration.ofMinutes(2),
+                () -> Commands.runCommand("sh", "-c", "stat -c %W \"$0\"/* 2>/dev/null || true", disk.getDirectory())
+                        .lines()
+                        .anyMatch(birthSeconds -> Long.parseLong(birthSeconds) > releaseTime.getEpochSecond()));
+        killSecondMachineAfterRepair();
+    }
+
+    @Tag("long")
+    @Test
+    void repairsChunksOfFailedHolderDirectory() throws Exception {
+        TestDisk disk = failSecondDirectory(LENDER);
+        waitForRepair();
+        disk.close();
+        cluster.endFault(Operation.STORAGE_FAULT, LENDER);
+        killSecondMachineAfterRepair();
+    }
+
+    @Tag("long")
+    @Test
+    void failsExplicitlyAfterOwnerDirectoryFails() throws Exception {
+        errorsExpected = true;
+        failSecondDirectory(OWNER).close();
+    }
+
+    private TestDisk failSecondDirectory(int nodeIndex) throws Exception {
+        TestDisk disk = startWithSecondDirectory(nodeIndex);
+        cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
+        cluster.getNode(nodeIndex).pause();
+        disk.failDevice();
+        cluster.getNode(nodeIndex).resume();
+        if (nodeIndex == OWNER) {
+            // Files that are created from now on must not fail.
+            cluster.endFault(Operation.STORAGE_FAULT, nodeIndex);
+        }
+        cluster.startLoad(OWNER).waitUntilReady();
+        waitForProgress();
+        assertThat(cluster.getNode(nodeIndex).getLogFile()).content().contains("Input/output error");
+        return disk;
+    }
+
+    private TestDisk startWithSecondDirectory(int nodeIndex) throws Exception {
+        TestDisk disk = registerResource(new TestDisk(directory.resolve("mount")));
+        startCluster(createBuilder()
+                .setting("disk.reserve", "0")
+                .setting(nodeIndex, "disk.size", "2g")
+                .setting(
+                        nodeIndex,
+                        "disk.directories",
+                        disk.getDirectory() + "," + directory.resolve("node-" + nodeIndex + "/disk")));
+        long freeBytes = disk.getDirectory().toFile().getFreeSpace();
+        startLoads("--data=256m");
+        RecordedCluster.waitUntil(
+                "the loop device holds chunks",
+                Duration.ofMinutes(2),
+                () -> disk.getDirectory().toFile().getFreeSpace() < freeBytes - 16 * MIB);
+        return disk;
+    }
+
+    private void corruptTier(Tier tier) throws Exception {
+        startCluster(createBuilder());
+        startLoads("--data=256m");
+        PayloadCorruptor corruptor = new PayloadCorruptor(
+                ownerLoad.name() + ".0",
+                ownerLoad.name() + ".1",
+                otherOwnerLoad.name() + ".0",
+                otherOwnerLoad.name() + ".1");
+        int nodeIndex = errorsExpected ? OWNER : LENDER;
+        LocalNode node = cluster.getNode(nodeIndex);
+        cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
+        node.pause();
+        int flipCount = switch (tier) {
+            case LOCAL_MEMORY -> corruptor.corruptFiles(node.getMemoryDirectory());
+            case REMOTE_MEMORY -> corruptor.corruptAnonymousMemory(node);
+            case LOCAL_DISK, REMOTE_DISK -> corruptor.corruptFiles(node.getDiskDirectory());
+        };
+        node.resume();
+        assertThat(flipCount).isPositive();
+        recordMeasurement("flipped_bit_count", flipCount);
+    }
+}

@@ -1,0 +1,52 @@
+package io.spongepool.systemtests.history;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** An ext4 file system on a loop device, which can be made to return real ENOSPC and EIO errors. */
+final class TestDisk implements AutoCloseable {
+    private final Path mountPoint;
+    private final Path imageFile;
+    private final String device;
+
+    TestDisk(Path mountPoint) throws IOException {
+        assumeTrue(System.getProperty("user.name").equals("root"), "Loop devices need root");
+        this.mountPoint = Files.createDirectories(mountPoint);
+        imageFile = Path.of(mountPoint + ".img");
+        Commands.runCommand("mkfs.ext4", "-q", "-m0", "-b4096", imageFile, "1G");
+        Commands.runCommand("mount", "-o", "loop", imageFile, mountPoint);
+        device = Commands.runCommand("findmnt", "-no", "SOURCE", mountPoint).strip();
+    }
+
+    Path getDirectory() {
+        return mountPoint.resolve("spill");
+    }
+
+    /** Takes all free space, as another job might. */
+    void fillFreeSpace() throws IOException {
+        assertThatThrownBy(() -> Commands.runCommand("fallocate", "-l", "2G", mountPoint.resolve("filler")))
+                .hasMessageContaining("No space left");
+    }
+
+    void releaseFilledSpace() throws IOException {
+        Files.delete(mountPoint.resolve("filler"));
+    }
+
+    /** Shrinks the device to zero sectors, so that every request to it fails. */
+    void failDevice() throws IOException {
+        Commands.runCommand("truncate", "-s0", imageFile);
+        Commands.runCommand("losetup", "--set-capacity", device);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (Files.exists(imageFile)) {
+            Commands.runCommand("umount", "--lazy", mountPoint);
+            Files.delete(imageFile);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.spongepool.systemtests.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.spongepool.node.cluster.ClusterBuilder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** A network namespace for each node, joined by a bridge in a further one. The host's network is not touched. */
+final class TestNetwork implements AutoCloseable {
+    private final String prefix = "history-" + UUID.randomUUID() + "-";
+    private final List<String> namespaces = new ArrayList<>();
+
+    static String getHost(int nodeIndex) {
+        return "192.0.2." + (nodeIndex + 1);
+    }
+
+    void createNamespaces(ClusterBuilder builder, int nodeCount) throws IOException {
+        assumeTrue(System.getProperty("user.name").equals("root"), "Network namespaces need root");
+        String bridgeNamespace = addNamespace("bridge");
+        runShell(bridgeNamespace, "ip link add bridge0 up type bridge");
+        for (int index = 0; index < nodeCount; index++) {
+            String namespace = addNamespace(String.valueOf(index));
+            runShell(
+                    bridgeNamespace,
+                    "ip link add port%d up master bridge0 type veth peer name eth0 netns %s"
+                            .formatted(index, namespace));
+            runShell(
+                    namespace,
+                    "ip link set lo up; ip link set eth0 up; ip address add %s/24 dev eth0".formatted(getHost(index)));
+            builder.setting(index, "node.host", getHost(index))
+                    .commandPrefix(index, List.of("nsenter", "--net=/run/netns/" + namespace));
+        }
+    }
+
+    /** Drops the node's TCP packets that satisfy the nftables expression {@code match} at each of the hooks. */
+    void dropPackets(int nodeIndex, String match, String... hooks) throws IOException {
+        String chains = Arrays.stream(hooks)
+                .map(hook -> "chain %s { type filter hook %s priority 0; meta l4proto tcp %s counter drop; };"
+                        .formatted(hook, hook, match))
+                .collect(Collectors.joining());
+        runShell(prefix + nodeIndex, "nft 'table inet fault { " + chains + " }'");
+    }
+
+    void removeFilter(int nodeIndex) throws IOException {
+        assertThat(runShell(prefix + nodeIndex, "nft list table inet fault; nft delete table inet fault"))
+                .containsPattern("counter packets [1-9]");
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (String namespace : namespaces) {
+            Commands.runCommand("ip", "netns", "delete", namespace);
+        }
+    }
+
+    private String addNamespace(String suffix) throws IOException {
+        Commands.runCommand("ip", "netns", "add", prefix + suffix);
+        namespaces.add(prefix + suffix);
+        return prefix + suffix;
+    }
+
+    private static String runShell(String namespace, String script) throws IOException {
+        return Commands.runCommand("ip", "netns", "exec", namespace, "sh", "-ec", script);
+    }
+}
