@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class RangeFetcher {
     private static final long RETRY_DELAY_NANOS = 200 * Durations.MILLISECOND;
 
-    /** The rounds that may fail with every holder reachable before the data counts as lost. */
+    /** The rounds that may fail with two members lost before the read fails, since a read error can be transient. */
     private static final int MAX_CONCLUSIVE_ROUNDS = 3;
+    /** Bounds a read, in leases, when holders answer probes but their data never arrives. */
+    private static final int MAX_LEASE_COUNT = 4;
 
     enum Mode {
         /** For a task, whose client verifies the bytes. Waits up to a lease for unreachable holders. */
@@ -153,7 +155,7 @@ final class RangeFetcher {
             finished = true;
             int rounds = conclusiveRounds + (mayRecover() ? 0 : 1);
             boolean expired = context.getRunningNanos() - startNanos
-                    >= context.settings.getLeaseDuration().toNanos();
+                    >= MAX_LEASE_COUNT * context.settings.getLeaseDuration().toNanos();
             if (chunk.file.isDeleted()) {
                 callback.onFailure(chunk.file.createDeletedFailure());
             } else if (mode == Mode.MOVE || expired || rounds >= MAX_CONCLUSIVE_ROUNDS) {
@@ -166,22 +168,21 @@ final class RangeFetcher {
             }
         }
 
-        /** Returns whether an unreachable holder could still return with what is needed. */
+        /** Returns whether a later round can succeed. A request that timed out proves nothing about its copy. */
         private boolean mayRecover() {
             List<Chunk> siblings = Rebuilder.listSiblings(chunk);
-            return mayReturn(chunk)
-                    || (siblings.stream().noneMatch(sibling -> sibling.damaged)
-                            && siblings.stream().anyMatch(this::mayReturn));
+            return !siblings.isEmpty()
+                    && (!isLost(chunk)
+                            || (!Rebuilder.CORRUPT_SIBLING.equals(rebuildFailure)
+                                    && siblings.stream().noneMatch(this::isLost)));
         }
 
-        private boolean mayReturn(Chunk member) {
-            if (member.damaged || !(member.location instanceof Location.Remote remote)) {
-                return false;
-            }
-            RemoteHolder holder = holders.getOrCreate(remote.holder());
-            return (member == chunk || holder.isUnreachable())
-                    && !holder.isUnreachableFor(
-                            context.settings.getLeaseDuration().toNanos(), context);
+        private boolean isLost(Chunk member) {
+            return member.damaged
+                    || (member.location instanceof Location.Remote remote
+                            && holders.getOrCreate(remote.holder())
+                                    .isUnreachableFor(
+                                            context.settings.getLeaseDuration().toNanos(), context));
         }
     }
 }

@@ -14,6 +14,9 @@ import java.util.function.BooleanSupplier;
 
 /** Reconstructs a range of a chunk from the other members of its stripe. */
 final class Rebuilder {
+    static final Failure CORRUPT_SIBLING =
+            new Failure(Failure.Kind.UNAVAILABLE, "another member of the stripe is corrupt");
+
     private final NodeContext context;
     private final HolderTable holders;
     private final CopyLedger ledger;
@@ -145,6 +148,6 @@ final class Rebuilder {
         }
         result.data().release();
         cache.removeFile(range.chunk().file);
-        callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "another member of the stripe is corrupt"));
+        callback.onFailure(CORRUPT_SIBLING);
     }
 }
