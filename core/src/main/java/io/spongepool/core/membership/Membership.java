@@ -19,6 +19,9 @@ import java.util.function.Supplier;
 /** Reports this node to the trackers and keeps a bounded view of the cluster that outlives them. */
 public final class Membership {
     private static final int MAX_VIEW_SIZE = 256;
+    /** A node that has been silent for less than this may only be restarting. */
+    public static final long RESTART_NANOS = 35 * Durations.SECOND;
+
     private static final long START_UP_NANOS = 10 * Durations.SECOND;
     private static final long START_UP_SAMPLE_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
     private static final long ACTIVE_SAMPLE_INTERVAL_NANOS = Durations.SECOND;
@@ -36,6 +39,9 @@ public final class Membership {
     private long lastReportNanos = Durations.NEVER;
     private long lastSampleNanos = Durations.NEVER;
     private long lastAnswerNanos;
+    private long trackerIncarnation;
+    private long trackerFirstAnswerNanos;
+    private boolean converged;
 
     public Membership(NodeContext context, RequestTable requests, Supplier<NodeSummary> summarySupplier) {
         this.context = context;
@@ -88,6 +94,11 @@ public final class Membership {
         }
     }
 
+    /** Returns false after a start, until a tracker has had time to hear from every member or is presumed dead. */
+    public boolean hasConverged() {
+        return converged || seeds.isEmpty() || context.getRunningNanos() >= RESTART_NANOS;
+    }
+
     public void listSummaries(Callback<List<NodeSummary>> callback) {
         if (seeds.isEmpty()) {
             callback.onSuccess(List.of(summarySupplier.get()));
@@ -135,6 +146,12 @@ public final class Membership {
 
     private void onSample(PeerMessage.SampleReply sample) {
         lastAnswerNanos = context.getRunningNanos();
+        if (sample.load().incarnation() != trackerIncarnation) {
+            trackerIncarnation = sample.load().incarnation();
+            trackerFirstAnswerNanos = lastAnswerNanos;
+        }
+        converged |= lastAnswerNanos - trackerFirstAnswerNanos
+                > context.settings.getReportInterval().toNanos() + Durations.SECOND;
         memberCount = Math.max(1, sample.memberCount());
         List<Member> members = excludeSelf(sample);
         for (Member member : members) {

@@ -8,8 +8,10 @@ import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,8 @@ final class CapacitySweep {
     private static final long MIN_INTERVAL_NANOS = 100 * Durations.MILLISECOND;
     private static final long INTERVAL_PER_MEMBER_NANOS = 5 * Durations.MILLISECOND;
 
-    /** A holder with space that stopped answering this recently may only be restarting. */
-    private static final long RESTART_NANOS = 35 * Durations.SECOND;
+    /** How long a member must fail to answer before a refusal stops waiting for it, unless it is known to have space. */
+    private static final long UNANSWERED_NANOS = 2 * RequestTable.CONTROL_TIMEOUT_NANOS;
 
     /** Told when fewer than the two machines that a chunk and its parity need have a slot of {@code slotBytes}. */
     interface FullListener {
@@ -37,7 +39,11 @@ final class CapacitySweep {
     private final FullListener listener;
     private final Queue<NodeInfo> unprobedNodes = new ArrayDeque<>();
     private final Set<String> machinesWithSpace = new HashSet<>();
+    private final Map<NodeInfo, Long> firstUnansweredNanos = new HashMap<>();
     private boolean running;
+    /** Every reachable member is known and has answered. */
+    private boolean conclusive;
+
     private int probeCount;
     private int answerCount;
     private long nextStartNanos = Durations.NEVER;
@@ -65,6 +71,7 @@ final class CapacitySweep {
             return;
         }
         running = true;
+        conclusive = membership.hasConverged();
         answerCount = 0;
         machinesWithSpace.clear();
         context.schedule(
@@ -73,6 +80,7 @@ final class CapacitySweep {
                     Set<NodeInfo> nodes = new LinkedHashSet<>();
                     holders.getHolders().forEach(holder -> nodes.add(holder.node));
                     members.forEach(member -> nodes.add(member.node()));
+                    firstUnansweredNanos.keySet().retainAll(nodes);
                     unprobedNodes.addAll(nodes);
                     probeMembers(slotBytes);
                 }));
@@ -94,7 +102,7 @@ final class CapacitySweep {
         if (probeCount == 0) {
             running = false;
             nextStartNanos = context.getNanos() + MIN_INTERVAL_NANOS + answerCount * INTERVAL_PER_MEMBER_NANOS;
-            if (machinesWithSpace.size() < 2) {
+            if (conclusive && machinesWithSpace.size() < 2) {
                 listener.onFull(slotBytes, answerCount);
             }
         }
@@ -105,8 +113,12 @@ final class CapacitySweep {
         if (load != null) {
             answerCount++;
             holders.recordReply(holder, load);
+            firstUnansweredNanos.remove(node);
+        } else {
+            long now = context.getRunningNanos();
+            conclusive &= now - firstUnansweredNanos.computeIfAbsent(node, unused -> now) >= UNANSWERED_NANOS;
         }
-        if (selector.hasSpace(holder, slotBytes) && !holder.isUnreachableFor(RESTART_NANOS, context)) {
+        if (selector.hasSpace(holder, slotBytes) && !holder.isUnreachableFor(Membership.RESTART_NANOS, context)) {
             machinesWithSpace.add(node.machineId());
             workingSet.adopt(holder, member -> member.isUnreachable() || !selector.hasSpace(member, slotBytes));
         }
