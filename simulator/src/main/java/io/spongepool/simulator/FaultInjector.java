@@ -12,18 +12,23 @@ final class FaultInjector {
 
     enum Fault {
         CRASH,
+        CRASH_WITHIN_TASK,
         GRACEFUL_STOP,
         REBOOT,
         EMPTY_DISK,
         OLD_DISK,
         PAUSE,
         PARTITION,
+        PARTIAL_PARTITION,
         SEND_PARTITION,
         RECEIVE_PARTITION,
         SLOW_LINK,
         FULL_DISK,
         FAILING_DISK,
+        CONTENDED_DISK,
         FULL_MEMORY,
+        FULL_LOG,
+        POOL_SHRINK,
         BIT_FLIPS,
         DRAIN;
 
@@ -41,15 +46,22 @@ final class FaultInjector {
             return this == BIT_FLIPS;
         }
 
+        /** Returns whether the node may lose copies or miss messages. */
+        boolean isFailure() {
+            return this != DRAIN && this != POOL_SHRINK && this != CONTENDED_DISK && this != FULL_DISK;
+        }
+
         boolean takesDiskBacking() {
             return this == FULL_DISK || this == FAILING_DISK;
         }
     }
 
     private final EventQueue queue;
+    private final List<SimulatedNode> cluster;
     private final PromiseChecker checker;
 
-    FaultInjector(EventQueue queue, PromiseChecker checker) {
+    FaultInjector(EventQueue queue, List<SimulatedNode> cluster, PromiseChecker checker) {
+        this.cluster = cluster;
         this.queue = queue;
         this.checker = checker;
     }
@@ -59,9 +71,15 @@ final class FaultInjector {
                 ? queue.random.nextLong(70 * Durations.SECOND)
                 : queue.drawScale(Durations.MILLISECOND, TOLERATED_OUTAGE_NANOS);
         boolean excused = fault.destroysLocalData() || durationNanos > TOLERATED_OUTAGE_NANOS;
-        checker.faultyUntilNanos = Long.MAX_VALUE;
-        checker.corruptionInjected |= fault == Fault.BIT_FLIPS || fault == Fault.OLD_DISK;
-        if (fault == Fault.GRACEFUL_STOP) {
+        nodes.forEach(node -> checker.faultEndNanos.put(node, Long.MAX_VALUE));
+
+        if (fault.isFailure()) {
+            nodes.forEach(node -> node.faultyUntilNanos = Long.MAX_VALUE);
+        }
+        if (fault == Fault.CRASH_WITHIN_TASK) {
+            nodes.forEach(node -> node.process.armCrash((int) queue.drawScale(1, 300)));
+            queue.runUntil(() -> nodes.stream().anyMatch(node -> !node.process.isAlive()), 10 * Durations.SECOND);
+        } else if (fault == Fault.GRACEFUL_STOP) {
             nodes.forEach(node -> node.execute(core -> core.getAdminService().prepareStop()));
             queue.runUntil(
                     () -> nodes.stream().allMatch(node -> node.lentMemory.getUsedBytes() == 0), 10 * Durations.SECOND);
@@ -74,13 +92,18 @@ final class FaultInjector {
             setFault(fault, node, true);
         }
         queue.runFor(durationNanos);
+        if (fault == Fault.DRAIN && queue.drawChance(0.5)) {
+            checker.waitForDrain(nodes);
+        }
         nodes.forEach(node -> setFault(fault, node, false));
-        checker.faultyUntilNanos = queue.getNanos();
+        nodes.forEach(node -> checker.faultEndNanos.put(node, queue.getNanos()));
+        nodes.forEach(node -> node.faultyUntilNanos = Math.min(node.faultyUntilNanos, queue.getNanos()));
     }
 
     private void setFault(Fault fault, SimulatedNode node, boolean active) {
         switch (fault) {
-            case CRASH, GRACEFUL_STOP, REBOOT, EMPTY_DISK, OLD_DISK -> {
+            case CRASH, CRASH_WITHIN_TASK, GRACEFUL_STOP, REBOOT, EMPTY_DISK, OLD_DISK -> {
+                node.poweredOff = active && fault == Fault.REBOOT;
                 if (active) {
                     crash(fault, node);
                 } else {
@@ -94,6 +117,15 @@ final class FaultInjector {
             }
             case SLOW_LINK ->
                 node.extraLatencyNanos = active ? queue.drawScale(50 * Durations.MILLISECOND, 5 * Durations.SECOND) : 0;
+            case PARTIAL_PARTITION ->
+                node.blockedPeers = cluster.stream()
+                        .filter(peer -> active && peer != node && queue.drawChance(0.5))
+                        .toList();
+            case CONTENDED_DISK -> node.disk.contended = active;
+            case FULL_LOG -> node.log.full = active;
+            case POOL_SHRINK ->
+                node.execute(core -> core.getAdminService()
+                        .setPoolLimit(node.hardware.poolBytes() * (active ? queue.random.nextInt(2) : 2) / 2));
             case FULL_DISK -> node.disk.full = active;
             case FAILING_DISK -> node.disk.failing = active;
             case FULL_MEMORY -> {

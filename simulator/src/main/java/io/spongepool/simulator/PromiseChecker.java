@@ -2,15 +2,26 @@ package io.spongepool.simulator;
 
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.NodeStatus;
-import io.spongepool.simulator.model.SimulatedNetwork;
+import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.Violation;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Judges what tasks observe, and what is left afterwards, against the injected faults. */
 final class PromiseChecker {
+    static final long CLEANUP_DEADLINE_NANOS = 60 * Durations.SECOND;
+
+    private static final long DRAIN_DEADLINE_NANOS = 600 * Durations.SECOND;
     /** How long a fault or a freed slot may take to be known to an owner. */
     private static final long STALENESS_NANOS = 10 * Durations.SECOND;
 
@@ -28,15 +39,19 @@ final class PromiseChecker {
 
     /** Several machines have failed without a repair in between, so explicit errors are allowed. */
     boolean multipleFailures;
+    /** No disk can fill. */
+    boolean ampleDisks;
 
-    boolean corruptionInjected;
-    long faultyUntilNanos = Durations.NEVER;
+    /** The nodes that have run a task. */
+    final Set<SimulatedNode> owners = new HashSet<>();
+
+    /** The end of each node's latest fault of any kind. */
+    final Map<SimulatedNode, Long> faultEndNanos = new HashMap<>();
+
     private final List<SimulatedNode> nodes;
-    private final SimulatedNetwork network;
 
-    PromiseChecker(List<SimulatedNode> nodes, SimulatedNetwork network) {
+    PromiseChecker(List<SimulatedNode> nodes) {
         this.nodes = nodes;
-        this.network = network;
     }
 
     void checkDataLoss(SimulatedNode owner, Failure failure, boolean ownerFailed) {
@@ -49,20 +64,23 @@ final class PromiseChecker {
                 failure);
     }
 
-    void checkMismatch() {
-        Violation.check(corruptionInjected, "P2: a read returns wrong bytes without injected corruption");
-    }
-
     void checkRefusal(SimulatedNode owner) {
         long now = owner.queue.getNanos();
-        if (now - STALENESS_NANOS < faultyUntilNanos || network.lossProbability > 0) {
+        Predicate<SimulatedNode> isFaulty =
+                node -> now - STALENESS_NANOS < faultEndNanos.getOrDefault(node, Durations.NEVER);
+        // Without a tracker, the owner may never have learned of the other members.
+        if (isFaulty.test(owner)
+                || nodes.stream().limit(owner.settings.getSeeds().size()).anyMatch(isFaulty)) {
             return;
         }
-        // Generously assumes that any one disk may be backing all lent memory.
-        long requiredBytes =
-                nodes.stream().mapToLong(node -> node.hardware.poolBytes()).sum() + 2L * owner.settings.getChunkBytes();
+        // A disk may be backing its own pool and, if its node has had tasks, all other pools.
+        long totalPoolBytes =
+                nodes.stream().mapToLong(node -> node.hardware.poolBytes()).sum();
+        ToLongFunction<SimulatedNode> requiredBytes = node -> 2L * owner.settings.getChunkBytes()
+                + (owners.contains(node) ? totalPoolBytes : node.hardware.poolBytes());
         List<SimulatedNode> withSpace = nodes.stream()
-                .filter(node -> node.disk.getAvailableBytes() >= requiredBytes
+                .filter(isFaulty.negate())
+                .filter(node -> node.disk.getAvailableBytes() >= requiredBytes.applyAsLong(node)
                         && now - node.disk.getLastFreeNanos() > STALENESS_NANOS)
                 .toList();
         Violation.check(
@@ -75,6 +93,53 @@ final class PromiseChecker {
                 "P4: {0} refuses an append although {1} nodes have space",
                 owner.info,
                 withSpace.size());
+    }
+
+    /** Checks in 2 s that {@code lender} has started to evict what exceeds {@code limitBytes}. */
+    static void expectEvictionStart(SimulatedNode lender, long limitBytes) {
+        long startNanos = lender.queue.getNanos();
+        lender.queue.schedule(
+                2 * Durations.SECOND,
+                () -> Violation.check(
+                        lender.lentMemory.getUsedBytes() <= Math.max(limitBytes, lender.lentMemory.allowedBytes)
+                                || lender.lastEvictionNanos >= startNanos
+                                || lender.faultyUntilNanos >= startNanos,
+                        "P3: {0} has not started to evict after 2 s",
+                        lender.info));
+    }
+
+    /** Checks in 60 s that the bytes of {@code source} are gone from every node that has been reachable since. */
+    void expectCleanup(SimulatedNode owner, long source) {
+        long startNanos = owner.queue.getNanos();
+        owner.queue.schedule(CLEANUP_DEADLINE_NANOS, () -> {
+            // A lease runs from the owner's failure, so a failure after the file's end restarts the deadline.
+            if (owner.faultyUntilNanos > startNanos) {
+                expectCleanup(owner, source);
+                return;
+            }
+            for (SimulatedNode node : nodes) {
+                Violation.check(
+                        node.faultyUntilNanos >= startNanos
+                                || Stream.of(node.localMemory, node.lentMemory, node.disk)
+                                        .noneMatch(store -> store.containsSource(source)),
+                        "P5: {0} still stores a file of {1} 60 s after its end",
+                        node.info,
+                        owner.info);
+            }
+        });
+    }
+
+    void waitForDrain(List<SimulatedNode> drainingNodes) {
+        EventQueue queue = drainingNodes.get(0).queue;
+        long deadlineNanos = queue.getNanos() + DRAIN_DEADLINE_NANOS;
+        while (ampleDisks
+                && !multipleFailures
+                && drainingNodes.stream()
+                        .anyMatch(node -> node.getStatus().summary().state() != HolderState.DRAINED)) {
+            Violation.check(
+                    queue.getNanos() < deadlineNanos, "Liveness: a drain never ends although the disks have space");
+            queue.runFor(Durations.SECOND);
+        }
     }
 
     void checkCleanup() {

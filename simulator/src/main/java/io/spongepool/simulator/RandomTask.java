@@ -44,6 +44,7 @@ final class RandomTask {
         this.maxIdleNanos = queue.drawScale(50 * Durations.MILLISECOND, 10 * Durations.SECOND);
         this.remainingBursts = (int) queue.drawScale(4, 60);
         this.client = new SimulatedClient(node, processId, this::onFailure);
+        checker.owners.add(node);
         queue.schedule(0, this::runNextBurst);
     }
 
@@ -86,7 +87,10 @@ final class RandomTask {
         if (queue.drawChance(0.1)) {
             files.remove(file);
             // The delete races with the burst, and with the moves that it causes.
-            queue.schedule(queue.drawScale(1000, Durations.SECOND), () -> client.delete(file.id));
+            queue.schedule(queue.drawScale(1000, Durations.SECOND), () -> {
+                client.delete(file.id);
+                checker.expectCleanup(node, client.getSource(file.id));
+            });
         } else if (queue.drawChance(0.005)) {
             queue.schedule(queue.drawScale(1000, Durations.SECOND), () -> exit(queue.drawChance(0.3)));
         }
@@ -146,7 +150,7 @@ final class RandomTask {
                 Callback.of(
                         correct -> {
                             if (!correct && mode != ReadMode.VERIFY) {
-                                checker.checkMismatch();
+
                                 read(file, offset, length, ReadMode.VERIFY);
                             } else {
                                 // The client's checksums turn corruption of the owner's own chunks into an error.
@@ -190,5 +194,6 @@ final class RandomTask {
     private void exit(boolean closeSession) {
         finished = true;
         client.exit(closeSession);
+        files.forEach(file -> checker.expectCleanup(node, client.getSource(file.id)));
     }
 }

@@ -21,7 +21,9 @@ import java.util.stream.IntStream;
 
 /** A fault-free cluster at true size: 10 Gbit/s links, one 150 MiB/s disk each, and simultaneous spills of 30 to 80 GB. */
 public final class ScaleSimulation {
-    private static final int CHUNK_BYTES = 16 << 20;
+    /** The chunk size at true size, which keeps the number of events manageable. */
+    private static final int COARSE_CHUNK_BYTES = 32 << 20;
+
     private static final long DISK_RATE = 150L << 20;
     private static final int RACK_SIZE = 40;
     private static final int SEED_COUNT = 3;
@@ -31,11 +33,15 @@ public final class ScaleSimulation {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<Long> spillNanos = new ArrayList<>();
 
-    private ScaleSimulation() {}
+    private final int chunkBytes;
 
-    /** Returns figures by name. Each task spills {@code 1 / sizeDivisor} of its true size. */
+    private ScaleSimulation(int chunkBytes) {
+        this.chunkBytes = chunkBytes;
+    }
+
+    /** Returns figures by name. Spills and chunks are divided by {@code sizeDivisor}, a power of two. */
     public static Map<String, Double> run(int machineCount, int taskCount, int sizeDivisor) {
-        ScaleSimulation simulation = new ScaleSimulation();
+        ScaleSimulation simulation = new ScaleSimulation(COARSE_CHUNK_BYTES / sizeDivisor);
         simulation.startNodes(machineCount, taskCount);
         simulation.queue.runFor(15 * Durations.SECOND);
         for (SimulatedNode node : simulation.nodes) {
@@ -57,7 +63,7 @@ public final class ScaleSimulation {
                 .mapToObj(index -> "n" + index)
                 .toList();
         NodeParameters settings = new NodeParameters(
-                seeds, CHUNK_BYTES, 8, 48, 48, false, Duration.ofSeconds(10), Long.MAX_VALUE, 1_180_000_000L);
+                seeds, chunkBytes, 8, 48, 48, false, Duration.ofSeconds(10), Long.MAX_VALUE, 1_180_000_000L);
         // 10 TB of idle memory for each 300 tasks, all on the machines without a task.
         long poolBytes = 10_000 * GIGABYTE / 300 * taskCount / (machineCount - taskCount);
         for (int index = 0; index < machineCount; index++) {
@@ -74,15 +80,15 @@ public final class ScaleSimulation {
 
     private void startTask(int index, long bytes) {
         SimulatedClient client = new SimulatedClient(nodes.get(index), index + 1L, ScaleSimulation::rejectFailure);
-        append(client, 0, bytes / CHUNK_BYTES * CHUNK_BYTES, queue.getNanos());
+        append(client, 0, bytes / chunkBytes * chunkBytes, queue.getNanos());
     }
 
     private void append(SimulatedClient client, long offset, long length, long startNanos) {
         client.append(
                 0,
                 offset,
-                CHUNK_BYTES,
-                offset + CHUNK_BYTES == length,
+                chunkBytes,
+                offset + chunkBytes == length,
                 Callback.of(
                         end -> {
                             if (end < length) {
@@ -103,12 +109,12 @@ public final class ScaleSimulation {
         client.read(
                 0,
                 offset,
-                CHUNK_BYTES,
+                chunkBytes,
                 ReadMode.SEQUENTIAL,
                 Callback.of(
                         correct -> {
                             Violation.check(correct, "P2: a read returns wrong bytes");
-                            queue.schedule(0, () -> read(client, offset + CHUNK_BYTES, length, startNanos));
+                            queue.schedule(0, () -> read(client, offset + chunkBytes, length, startNanos));
                         },
                         ScaleSimulation::rejectFailure));
     }
@@ -146,6 +152,12 @@ public final class ScaleSimulation {
         figures.put(
                 "control messages of a tracker per second",
                 nodes.get(nodes.size() - 1).traffic.controlMessageCount / seconds);
+        figures.put(
+                "most log records of a node",
+                nodes.stream()
+                        .mapToDouble(node -> node.log.getMaxSnapshotRecordCount())
+                        .max()
+                        .orElseThrow());
         return figures;
     }
 }

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 /** One seed: a random cluster and load, a safety phase with faults, and a liveness phase without. */
 public final class SeededSimulation {
     private static final long RECLAIM_DEADLINE_NANOS = 120 * Durations.SECOND;
-    private static final long CLEANUP_DEADLINE_NANOS = 60 * Durations.SECOND;
 
     /** A timed-out put and then a renewal, after which an owner knows of every lost copy. */
     private static final long DETECTION_NANOS = 25 * Durations.SECOND;
@@ -30,22 +29,21 @@ public final class SeededSimulation {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<RandomTask> tasks = new ArrayList<>();
     private final PromiseChecker checker;
-    private final boolean ampleDisks;
 
     private SeededSimulation(long seed) {
         queue = new EventQueue(seed);
         network = new SimulatedNetwork(queue);
-        checker = new PromiseChecker(nodes, network);
-        ampleDisks = queue.drawChance(0.6);
+        checker = new PromiseChecker(nodes);
+        checker.ampleDisks = queue.drawChance(0.6);
     }
 
-    /** Runs a seed and returns its number of events, which is the same in every run. Throws at the first violation. */
+    /** Runs a seed and returns the digest of its events, which is the same in every run. Throws at the first violation. */
     public static long run(long seed) {
         SeededSimulation simulation = new SeededSimulation(seed);
         simulation.createCluster();
         simulation.runSafetyPhase();
         simulation.runLivenessPhase();
-        return simulation.queue.getEventCount();
+        return simulation.queue.getDigest();
     }
 
     private void createCluster() {
@@ -69,7 +67,7 @@ public final class SeededSimulation {
             int machine = index / nodesPerMachine;
             SimulatedNode.Hardware hardware = new SimulatedNode.Hardware(
                     chunkBytes * (queue.drawScale(1, 200) - 1),
-                    chunkBytes * (ampleDisks || queue.drawChance(0.2) ? 100_000 : queue.drawScale(1, 300)),
+                    chunkBytes * (checker.ampleDisks || queue.drawChance(0.2) ? 100_000 : queue.drawScale(1, 300)),
                     chunkBytes * queue.drawScale(5, 2000));
             nodes.add(new SimulatedNode(
                     queue,
@@ -86,7 +84,7 @@ public final class SeededSimulation {
     }
 
     private void runSafetyPhase() {
-        FaultInjector injector = new FaultInjector(queue, checker);
+        FaultInjector injector = new FaultInjector(queue, nodes, checker);
         checker.multipleFailures = queue.drawChance(0.15);
         for (int round = queue.random.nextInt(4); round >= 0; round--) {
             startTasks();
@@ -132,13 +130,14 @@ public final class SeededSimulation {
         queue.runFor(queue.drawScale(100_000, Durations.SECOND));
         runFault.run();
         boolean reclaimed = queue.runUntil(
-                () -> lenders.stream().allMatch(node -> node.lentMemory.getUsedBytes() <= node.lentMemory.allowedBytes),
+                () -> lenders.stream()
+                        .allMatch(node -> node.lentMemory.getResidentBytes() <= node.lentMemory.allowedBytes),
                 startNanos + RECLAIM_DEADLINE_NANOS - queue.getNanos());
         Violation.check(
                 reclaimed || checker.multipleFailures || fault.takesDiskBacking(),
                 "P3: lent memory remains 120 s after a reclaim on {0}",
                 lenders.stream()
-                        .filter(node -> node.lentMemory.getUsedBytes() > node.lentMemory.allowedBytes)
+                        .filter(node -> node.lentMemory.getResidentBytes() > node.lentMemory.allowedBytes)
                         .map(node -> node.info)
                         .toList());
         lenders.forEach(node -> setLendLimit(node, node.hardware.poolBytes()));
@@ -149,6 +148,7 @@ public final class SeededSimulation {
         node.execute(core -> {
             node.lentMemory.allowedBytes = bytes;
             core.getAdminService().setLendLimit(bytes);
+            PromiseChecker.expectEvictionStart(node, bytes);
         });
     }
 
@@ -166,7 +166,7 @@ public final class SeededSimulation {
         // An owner that failed itself may have stripes with several lost members.
         Violation.check(
                 quietSeconds > 0
-                        || !ampleDisks
+                        || !checker.ampleDisks
                         || nodes.stream()
                                 .allMatch(node -> node.excusedUntilNanos != Durations.NEVER
                                         || node.getStatus().get(Metric.DEGRADED_STRIPES) == 0),
@@ -190,7 +190,7 @@ public final class SeededSimulation {
                 LIVENESS_DEADLINE_NANOS);
         nodes.forEach(node -> node.info(node.getStatus().metrics().toString()));
         Violation.check(finished, "Liveness: {0} tasks never finish", tasks.size());
-        queue.runFor(CLEANUP_DEADLINE_NANOS);
+        queue.runFor(PromiseChecker.CLEANUP_DEADLINE_NANOS);
         checker.checkCleanup();
     }
 }

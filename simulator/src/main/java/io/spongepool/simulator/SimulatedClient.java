@@ -24,6 +24,7 @@ final class SimulatedClient {
     private final SessionDescriptor descriptor;
     private final Set<Request<?>> pendingRequests = new LinkedHashSet<>();
     private final Consumer<Failure> sessionLossHandler;
+    private final long processId;
     private boolean opened;
 
     private final class Request<T> implements Callback<T> {
@@ -58,13 +59,16 @@ final class SimulatedClient {
 
     SimulatedClient(SimulatedNode node, long processId, Consumer<Failure> sessionLossHandler) {
         this.node = node;
+        this.processId = processId;
+        // A task in another PID namespace is known only by its connection.
+        long visibleProcessId = node.queue.drawChance(0.25) ? 0 : processId;
         this.descriptor = new SessionDescriptor(
                 new SessionId(0, processId),
                 new SessionDescriptor.Token(1, processId),
                 "task-" + processId,
                 "",
                 1000,
-                processId,
+                visibleProcessId,
                 0);
         this.sessionLossHandler = sessionLossHandler;
         node.tasks.put(processId, this::connect);
@@ -77,7 +81,11 @@ final class SimulatedClient {
 
     /** Returns the bytes that a range of a file must have. */
     Content getContent(long fileId, long offset, int length) {
-        return Content.ofSource((descriptor.processId() << 32) + fileId, offset, length);
+        return Content.ofSource(getSource(fileId), offset, length);
+    }
+
+    long getSource(long fileId) {
+        return (processId << 32) + fileId;
     }
 
     void append(long fileId, long offset, int length, boolean seal, Callback<Long> callback) {
@@ -92,16 +100,24 @@ final class SimulatedClient {
                 callback);
     }
 
-    /** The result is whether the bytes are correct. */
+    /** The result is false if the bytes have injected corruption. Any other wrong byte is a violation. */
     void read(long fileId, long offset, int length, ReadMode mode, Callback<Boolean> callback) {
         this.<List<Payload>>submit(
                 (service, reply) -> service.read(descriptor.id(), fileId, offset, length, mode, reply),
                 Callback.of(
-                        parts -> callback.onSuccess(parts.stream()
-                                .map(SimulatedProcess::consume)
-                                .reduce(Content::concat)
-                                .orElseThrow()
-                                .equals(getContent(fileId, offset, length))),
+                        parts -> {
+                            Content actual = parts.stream()
+                                    .map(SimulatedProcess::consume)
+                                    .reduce(Content::concat)
+                                    .orElseThrow();
+                            Content expected = getContent(fileId, offset, length);
+                            Violation.check(
+                                    actual.removeCorruption().equals(expected),
+                                    "P2: a read returns {0} instead of {1}",
+                                    actual,
+                                    expected);
+                            callback.onSuccess(actual.equals(expected));
+                        },
                         callback::onFailure));
     }
 
@@ -116,7 +132,7 @@ final class SimulatedClient {
 
     /** Ends the task's process, with or without closing the session. */
     void exit(boolean closeSession) {
-        node.tasks.remove(descriptor.processId());
+        node.tasks.remove(processId);
         node.execute(core -> {
             if (closeSession) {
                 core.getSpillService().closeSession(descriptor.id());

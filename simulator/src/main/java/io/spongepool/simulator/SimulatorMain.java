@@ -27,12 +27,15 @@ public final class SimulatorMain {
         System.exit(failureCount == 0 ? 0 : 1);
     }
 
-    private static boolean runSeed(long seed, boolean rethrow) {
+    private static boolean runSeed(long seed, boolean verbose) {
         try {
-            SeededSimulation.run(seed);
+            long digest = SeededSimulation.run(seed);
+            if (verbose) {
+                System.out.println("Event digest: " + digest);
+            }
             return true;
         } catch (RuntimeException e) {
-            if (rethrow) {
+            if (verbose) {
                 throw e;
             }
             System.out.println("Seed " + seed + ": " + e.getMessage());

@@ -17,8 +17,10 @@ import javax.tools.ToolProvider;
 
 /** A change to one source file of the core. It is compiled at test time, so production code needs no switch. */
 record Mutation(String file, String original, String replacement) {
-    /** Returns a class loader with the simulator and the changed core. {@code original} matches any whitespace. */
-    URLClassLoader compile(Path directory) throws IOException {
+    private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+    /** Compiles the changed file into {@code directory}. {@code original} matches any whitespace. */
+    private void compile(Path directory) throws IOException {
         Path source = Path.of("../core/src/main/java/io/spongepool/core", file + ".java");
         String regex = original.replace(" ", "")
                 .chars()
@@ -28,12 +30,19 @@ record Mutation(String file, String original, String replacement) {
         assertThat(matcher.find()).as("%s contains %s", file, original).isTrue();
         Path changed = Files.writeString(
                 directory.resolve(source.getFileName()), matcher.replaceAll(Matcher.quoteReplacement(replacement)));
-        String classPath = System.getProperty("java.class.path");
+
         assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(null, null, null, "-cp", classPath, "-d", directory.toString(), changed.toString()))
+                        .run(null, null, null, "-cp", CLASS_PATH, "-d", directory.toString(), changed.toString()))
                 .isZero();
+    }
+
+    /** Returns a class loader with the simulator and the changed core. Each mutation must change a different file. */
+    static URLClassLoader createClassLoader(List<Mutation> mutations, Path directory) throws IOException {
+        for (Mutation mutation : mutations) {
+            mutation.compile(directory);
+        }
         List<URL> urls = new ArrayList<>(List.of(directory.toUri().toURL()));
-        for (String entry : classPath.split(File.pathSeparator, -1)) {
+        for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
             urls.add(Path.of(entry).toUri().toURL());
         }
         return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());

@@ -6,6 +6,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,21 @@ class PlantedBugTest {
                                 "owner/Owner",
                                 "repairer.startRepairs();",
                                 "repairer.startRepairs(); if (appends.isBlocked()) { appends.refuseBlockedAppends(\"busy\"); }")),
+                arguments(
+                        "eviction drops chunks",
+                        "P1",
+                        new Mutation(
+                                "holder/HeldCopyStore",
+                                "data -> writeToDisk(copy, data, onComplete)",
+                                "data -> { data.release(); free(copy); onComplete.run(); }")),
+                arguments(
+                        "lost deletes are not reconciled",
+                        "P5",
+                        new Mutation("owner/LeaseRenewer", "ledger.deleteRemoteCopy(holder, sequence);", "")),
+                arguments(
+                        "a late reply is not released",
+                        "Accounting",
+                        new Mutation("common/RequestTable", "reply.release();", "")),
                 arguments("leases never expire", "P5", new Mutation("holder/Holder", "leases.expireLeases();", "")),
                 arguments(
                         "appends are not logged",
@@ -59,7 +75,7 @@ class PlantedBugTest {
     @MethodSource("listBugs")
     void catchesBug(String name, String expectedViolation, Mutation mutation, @TempDir Path directory)
             throws Exception {
-        try (URLClassLoader loader = mutation.compile(directory)) {
+        try (URLClassLoader loader = Mutation.createClassLoader(List.of(mutation), directory)) {
             Method run = loader.loadClass(SeededSimulation.class.getName()).getMethod("run", long.class);
             assertThatThrownBy(
                             () -> {

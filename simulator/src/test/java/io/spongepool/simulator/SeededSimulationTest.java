@@ -3,8 +3,11 @@ package io.spongepool.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeededSimulationTest {
     @Test
@@ -21,5 +24,24 @@ class SeededSimulationTest {
         for (int seed = 0; seed < 10; seed++) {
             assertThat(SeededSimulation.run(seed)).isEqualTo(SeededSimulation.run(seed));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void replaysSeedExactlyInAnotherJvm(int seed) throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SimulatorMain.class.getName(),
+                        "seeds",
+                        Integer.toString(seed),
+                        "1")
+                .redirectErrorStream(true)
+                .start();
+        try (var output = process.inputReader()) {
+            assertThat(output.lines()).contains("Event digest: " + SeededSimulation.run(seed));
+        }
+        assertThat(process.waitFor()).isZero();
     }
 }

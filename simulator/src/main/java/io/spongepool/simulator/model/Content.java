@@ -50,6 +50,12 @@ public record Content(int length, List<Edge> edges) {
                 this, ofSource(random.nextLong(Long.MIN_VALUE, 0), 0, 1).translate(-random.nextInt(length), length)));
     }
 
+    /** Undoes every {@link #flipByte}. */
+    public Content removeCorruption() {
+        return new Content(
+                length, edges.stream().filter(edge -> edge.source >= 0).toList());
+    }
+
     public int computeChecksum() {
         long hash = length;
         for (Edge edge : edges) {

@@ -19,6 +19,7 @@ public final class EventQueue {
     private final Queue<Event> events = new PriorityQueue<>();
     private long nanos;
     private long eventCount;
+    private long digest;
 
     public EventQueue(long seed) {
         random = new SplittableRandom(seed);
@@ -28,8 +29,9 @@ public final class EventQueue {
         return nanos;
     }
 
-    public long getEventCount() {
-        return eventCount;
+    /** Returns a hash of the times and the order of all events so far. */
+    public long getDigest() {
+        return digest;
     }
 
     public void schedule(long delayNanos, Runnable action) {
@@ -51,6 +53,7 @@ public final class EventQueue {
                 throw new Violation("Liveness: events repeat without time passing");
             }
             nanos = event.nanos();
+            digest = (digest * 31 + nanos) * 31 + event.sequence();
             event.action().run();
         }
         return true;

@@ -13,6 +13,8 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     /** Other users have taken the free space. */
     public boolean full;
+    /** Other jobs use the disk. */
+    public boolean contended;
 
     private final long sizeBytes;
     private final RateQueue device;
@@ -25,6 +27,9 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     @Override
     public void write(Payload data, boolean urgent, Callback<Long> callback) {
+        if (urgent) {
+            node.lastEvictionNanos = node.queue.getNanos();
+        }
         Content content = SimulatedProcess.consume(data);
         int capacity = ChunkStore.getSlotBytes(content.length());
         if (failing || getAvailableBytes() < capacity) {
@@ -60,6 +65,6 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     @Override
     public boolean isContended() {
-        return false;
+        return contended;
     }
 }

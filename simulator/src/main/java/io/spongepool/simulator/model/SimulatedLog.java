@@ -20,20 +20,29 @@ public final class SimulatedLog implements MetadataLog {
 
     private record CopyKey(String address, long sequence) {}
 
+    /** The tmpfs has no room for a larger log. */
+    public boolean full;
+
     private final SimulatedNode node;
     private final List<LogRecord> records = new ArrayList<>();
     private final Map<FileKey, FileState> files = new LinkedHashMap<>();
     private final Set<CopyKey> committedCopies = new HashSet<>();
     private final Set<CopyKey> deletedCopies = new HashSet<>();
     private int compactionThreshold;
+    private int maxSnapshotRecordCount;
 
     SimulatedLog(SimulatedNode node) {
         this.node = node;
     }
 
+    public int getMaxSnapshotRecordCount() {
+        return maxSnapshotRecordCount;
+    }
+
     /** Loses the log, as a reboot does. */
     public void erase() {
-        compact(output -> {});
+        records.clear();
+        List.copyOf(files.keySet()).forEach(this::removeFile);
         deletedCopies.clear();
     }
 
@@ -44,6 +53,12 @@ public final class SimulatedLog implements MetadataLog {
 
     @Override
     public void append(LogRecord record) {
+        node.process.reachCrashPoint();
+        applyRecord(record);
+        node.process.reachCrashPoint();
+    }
+
+    private void applyRecord(LogRecord record) {
         records.add(record);
         if (record instanceof LogRecord.FileUpdated update) {
             commitChunks(new FileKey(update.sessionNumber(), update.fileId()), update.chunks(), false);
@@ -61,7 +76,7 @@ public final class SimulatedLog implements MetadataLog {
 
     @Override
     public boolean canGrow() {
-        return true;
+        return !full;
     }
 
     @Override
@@ -71,9 +86,16 @@ public final class SimulatedLog implements MetadataLog {
 
     @Override
     public void compact(Consumer<Consumer<LogRecord>> snapshot) {
+        Map<FileKey, FileState> expectedFiles = new HashMap<>(files);
         records.clear();
         List.copyOf(files.keySet()).forEach(this::removeFile);
-        snapshot.accept(this::append);
+        snapshot.accept(this::applyRecord);
+        expectedFiles.forEach((key, expected) -> Violation.check(
+                expected.equals(files.get(key)) || node.excusedUntilNanos >= node.queue.getNanos(),
+                "P6: a snapshot of {0} changes {1}",
+                node.info,
+                key));
+        maxSnapshotRecordCount = Math.max(maxSnapshotRecordCount, records.size());
         compactionThreshold = 2 * records.size() + 50;
     }
 
@@ -126,6 +148,7 @@ public final class SimulatedLog implements MetadataLog {
             Violation.check(
                     !committed || !deletedCopies.contains(key), "P1: {0} commits the deleted copy {1}", node.info, key);
             updateSet(committedCopies, key, committed);
+            node.getPeer(key.address()).audit.setCommitted(node, key.sequence(), committed);
         } else if (location instanceof Location.MemorySlot slot) {
             updateSet(node.localMemory.committedAddresses, slot.address(), committed);
         } else if (location instanceof Location.LocalDisk slot) {

@@ -4,6 +4,8 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.MemoryStore;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A memory store that checks the limit that the core must enforce. */
 public final class SimulatedMemory extends SlotStore implements MemoryStore {
@@ -12,6 +14,8 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
 
     /** The operating system refuses every allocation. */
     public boolean full;
+
+    private final List<Slot> pinnedFreeSlots = new ArrayList<>();
 
     SimulatedMemory(SimulatedNode node, long allowedBytes) {
         super(node);
@@ -39,15 +43,15 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
     public void append(long address, int offset, Payload data, Runnable onComplete) {
         Slot slot = getSlot(address);
         Violation.check(offset + data.length() <= slot.capacity, "Accounting: an append overflows slot {0}", address);
-        node.process.scheduleWork(() -> {
-            slot.content = slot.content.slice(0, offset).concat(SimulatedProcess.consume(data));
-            onComplete.run();
-        });
+        // The bytes may reach the slot although the process dies before it logs them.
+        replaceContent(slot, slot.content.slice(0, offset).concat(SimulatedProcess.consume(data)));
+        node.process.scheduleWork(onComplete);
     }
 
     @Override
     public void read(long address, int offset, int length, Callback<Payload> callback) {
-        Payload data = node.process.createPayload(getSlot(address).content.slice(offset, length));
+        Slot slot = getSlot(address);
+        Payload data = node.process.createPayload(slot.content.slice(offset, length), slot);
         node.process.scheduleWork(() -> callback.onSuccess(data));
     }
 
@@ -58,6 +62,25 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
 
     @Override
     public long getResidentBytes() {
-        return getUsedBytes();
+        pinnedFreeSlots.removeIf(slot -> slot.pinCount == 0);
+        long bytes = getUsedBytes();
+        for (Slot slot : pinnedFreeSlots) {
+            bytes += slot.capacity;
+        }
+        return bytes;
+    }
+
+    @Override
+    public void free(long address, int capacity) {
+        if (getSlot(address).pinCount > 0) {
+            pinnedFreeSlots.add(getSlot(address));
+        }
+        super.free(address, capacity);
+    }
+
+    @Override
+    public void erase() {
+        super.erase();
+        pinnedFreeSlots.clear();
     }
 }

@@ -1,7 +1,5 @@
 package io.spongepool.simulator.model;
 
-import static java.util.Objects.requireNonNull;
-
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.PeerMessage;
@@ -13,7 +11,14 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
     private static final long MIN_LATENCY_NANOS = 100_000;
 
+    /** Lets a test force an interleaving. */
+    public interface Interceptor {
+        /** Runs {@code delivery} now, later, repeatedly or never. */
+        void intercept(SimulatedNode receiver, PeerMessage message, Runnable delivery);
+    }
+
     public final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+    public Interceptor interceptor = (receiver, message, delivery) -> delivery.run();
     public double lossProbability;
     public double duplicateProbability;
     public long maxLatencyNanos = 2 * MIN_LATENCY_NANOS;
@@ -24,12 +29,18 @@ public final class SimulatedNetwork {
     }
 
     void send(SimulatedNode sender, String address, PeerMessage message) {
-        SimulatedNode receiver = requireNonNull(nodes.get(address));
+        sender.process.reachCrashPoint();
+        SimulatedNode receiver = sender.getPeer(address);
         sender.traffic.record(address, message);
         if (message instanceof PeerMessage.Delete delete) {
             delete.sequences().forEach(sequence -> sender.log.onDeleteSent(address, sequence));
+        } else if (message instanceof PeerMessage.Evict) {
+            sender.lastEvictionNanos = queue.getNanos();
         }
         Content content = consumePayload(message);
+        if (content != null && message instanceof PeerMessage.Put put) {
+            receiver.audit.onPutSent(sender, put.sequence(), content);
+        }
         if (content == null) {
             // As in the real transport, a message without a payload does not wait behind those with one.
             transmit(sender, receiver, message, null);
@@ -48,10 +59,13 @@ public final class SimulatedNetwork {
             SimulatedNode sender, SimulatedNode receiver, PeerMessage message, @Nullable Content content) {
         boolean sameMachine = sender.info.machineId().equals(receiver.info.machineId());
         if ((!sameMachine && (sender.sendingBlocked || receiver.receivingBlocked))
+                || sender.blockedPeers.contains(receiver)
+                || receiver.blockedPeers.contains(sender)
                 || queue.drawChance(lossProbability)) {
             return;
         }
-        Runnable delivery = () -> deliver(sender, receiver, message, content);
+        Runnable delivery =
+                () -> interceptor.intercept(receiver, message, () -> deliver(sender, receiver, message, content));
         queue.schedule(queue.drawScale(MIN_LATENCY_NANOS, maxLatencyNanos) + sender.extraLatencyNanos, delivery);
         if (queue.drawChance(duplicateProbability)) {
             queue.schedule(queue.drawScale(MIN_LATENCY_NANOS, 8 * Durations.SECOND), delivery);
@@ -65,7 +79,7 @@ public final class SimulatedNetwork {
                     .onMessage(
                             sender.info,
                             content == null ? message : withPayload(message, receiver.process.createPayload(content))));
-        } else {
+        } else if (!receiver.poweredOff) {
             sender.execute(core -> core.getPeerListener().onDisconnect(receiver.info.address()));
         }
     }

@@ -31,6 +31,7 @@ public final class SimulatedNode implements EventLog {
     public final SimulatedMemory lentMemory;
     public final SimulatedDisk disk;
     public final SimulatedLog log;
+    final StorageAudit audit = new StorageAudit(this);
     public final Traffic traffic = new Traffic();
 
     /** The live tasks by process id, each with what it does when the node has restarted. */
@@ -40,9 +41,17 @@ public final class SimulatedNode implements EventLog {
     public boolean sendingBlocked;
     public boolean receivingBlocked;
     public long extraLatencyNanos;
+    /** When this node last wrote an evicted chunk or asked an owner to move one. */
+    public long lastEvictionNanos = Durations.NEVER;
 
     /** Until when this node's own failure excuses its tasks' errors. */
     public long excusedUntilNanos = Durations.NEVER;
+    /** Until when any fault affects this node. */
+    public long faultyUntilNanos = Durations.NEVER;
+    /** Peers learn of the dead process only by a timeout. */
+    public boolean poweredOff;
+    /** A partial partition: messages to and from these nodes are lost. */
+    public List<SimulatedNode> blockedPeers = List.of();
 
     final RateQueue egress;
     final RateQueue ingress;
@@ -62,12 +71,12 @@ public final class SimulatedNode implements EventLog {
         this.log = new SimulatedLog(this);
         this.egress = new RateQueue(queue, settings.getLinkBytesPerSecond());
         this.ingress = new RateQueue(queue, settings.getLinkBytesPerSecond());
-        this.process = new SimulatedProcess(queue);
+        this.process = new SimulatedProcess(this);
         network.nodes.put(info.address(), this);
     }
 
     public void start() {
-        process = new SimulatedProcess(queue);
+        process = new SimulatedProcess(this);
         core = new NodeCore(
                 info,
                 settings,
@@ -96,6 +105,10 @@ public final class SimulatedNode implements EventLog {
     public void execute(Consumer<NodeCore> action) {
         NodeCore current = requireNonNull(core);
         process.schedule(0, () -> action.accept(current));
+    }
+
+    SimulatedNode getPeer(String address) {
+        return requireNonNull(network.nodes.get(address));
     }
 
     public NodeStatus getStatus() {

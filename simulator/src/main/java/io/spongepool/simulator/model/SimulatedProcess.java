@@ -9,19 +9,28 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process: its executor, which can be paused or killed, and its payload references. */
 public final class SimulatedProcess implements Scheduler, PayloadProcessor {
     private static final long MAX_WORK_NANOS = 2 * Durations.MILLISECOND;
 
+    /** Unwinds the task during which the process dies. */
+    private static final class CrashSignal extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final SimulatedNode node;
     private final EventQueue queue;
     private final Queue<Runnable> pausedTasks = new ArrayDeque<>();
     private boolean alive = true;
     private boolean paused;
     private long referenceCount;
+    private int remainingCrashPoints;
 
-    SimulatedProcess(EventQueue queue) {
-        this.queue = queue;
+    SimulatedProcess(SimulatedNode node) {
+        this.node = node;
+        this.queue = node.queue;
     }
 
     /** Returns the content of {@code payload} and releases it. */
@@ -31,8 +40,25 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
     }
 
     public Payload createPayload(Content content) {
-        referenceCount++;
-        return new Reference(content);
+        return createPayload(content, null);
+    }
+
+    /** Creates a payload that keeps {@code slot} resident until it and its slices are released. */
+    Payload createPayload(Content content, SlotStore.@Nullable Slot slot) {
+        Reference reference = new Reference(content, slot);
+        reference.addReferences(1);
+        return reference;
+    }
+
+    /** Makes the process die within a task, just before or after the given log append or send from now. */
+    public void armCrash(int crashPointCount) {
+        remainingCrashPoints = crashPointCount;
+    }
+
+    void reachCrashPoint() {
+        if (remainingCrashPoints > 0 && --remainingCrashPoints == 0) {
+            throw new CrashSignal();
+        }
     }
 
     public long getReferenceCount() {
@@ -88,16 +114,23 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
         if (paused) {
             pausedTasks.add(task);
         } else if (alive) {
-            task.run();
+            try {
+                task.run();
+                node.audit.checkAfterEvent();
+            } catch (CrashSignal signal) {
+                node.kill();
+            }
         }
     }
 
     private final class Reference implements Payload {
         private final Content content;
+        private final SlotStore.@Nullable Slot slot;
         private boolean released;
 
-        Reference(Content content) {
+        Reference(Content content, SlotStore.@Nullable Slot slot) {
             this.content = content;
+            this.slot = slot;
         }
 
         @Override
@@ -108,14 +141,21 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
         @Override
         public Payload slice(int offset, int length) {
             Violation.check(!released, "Accounting: a payload is used after its release");
-            return createPayload(content.slice(offset, length));
+            return createPayload(content.slice(offset, length), slot);
         }
 
         @Override
         public void release() {
             Violation.check(!released, "Accounting: a payload is released twice");
             released = true;
-            referenceCount--;
+            addReferences(-1);
+        }
+
+        void addReferences(int delta) {
+            referenceCount += delta;
+            if (slot != null) {
+                slot.pinCount += delta;
+            }
         }
     }
 }

@@ -16,6 +16,7 @@ public abstract class SlotStore implements ChunkStore {
         final int capacity;
         Content content;
         boolean restored;
+        int pinCount;
 
         Slot(int capacity, Content content) {
             this.capacity = capacity;
@@ -50,9 +51,15 @@ public abstract class SlotStore implements ChunkStore {
     public void corruptSlots(double probability) {
         for (Slot slot : slots.values()) {
             if (node.queue.drawChance(probability)) {
-                slot.content = slot.content.flipByte(node.queue.random);
+                replaceContent(slot, slot.content.flipByte(node.queue.random));
             }
         }
+    }
+
+    /** Returns whether any slot has bytes or parity of {@code source}. */
+    public boolean containsSource(long source) {
+        return slots.values().stream()
+                .anyMatch(slot -> slot.content.edges().get(0).source() == source);
     }
 
     public void erase() {
@@ -98,7 +105,14 @@ public abstract class SlotStore implements ChunkStore {
         long address = freeAddresses.isEmpty() ? nextAddress++ : freeAddresses.pop();
         slots.put(address, new Slot(capacity, content));
         usedBytes += capacity;
+        node.audit.addCopies(content, 1);
         return address;
+    }
+
+    void replaceContent(Slot slot, Content content) {
+        node.audit.addCopies(slot.content, -1);
+        node.audit.addCopies(content, 1);
+        slot.content = content;
     }
 
     Slot getSlot(long address) {
@@ -111,6 +125,7 @@ public abstract class SlotStore implements ChunkStore {
 
     private void removeSlot(long address) {
         usedBytes -= getSlot(address).capacity;
+        node.audit.addCopies(getSlot(address).content, -1);
         slots.remove(address);
         freeAddresses.push(address);
         lastFreeNanos = node.queue.getNanos();

@@ -1,0 +1,87 @@
+package io.spongepool.simulator.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.NodeStatus;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Checks after each event that a node's counters equal its stores, and that it still has every copy that an owner has
+ * committed. Parity would hide a dropped copy from the tasks until a second one is lost.
+ */
+final class StorageAudit {
+    private record CopyKey(SimulatedNode owner, long sequence) {}
+
+    private record Put(SimulatedNode owner, Content content, long sentNanos) {}
+
+    private final SimulatedNode node;
+    private final Map<CopyKey, Put> puts = new HashMap<>();
+    private final Map<Content, Put> committedPuts = new HashMap<>();
+    private final Map<Content, Integer> copyCounts = new HashMap<>();
+    private boolean storageChanged;
+
+    StorageAudit(SimulatedNode node) {
+        this.node = node;
+    }
+
+    void onPutSent(SimulatedNode owner, long sequence, Content content) {
+        puts.put(new CopyKey(owner, sequence), new Put(owner, content, node.queue.getNanos()));
+    }
+
+    void setCommitted(SimulatedNode owner, long sequence, boolean committed) {
+        Put put = requireNonNull(puts.get(new CopyKey(owner, sequence)), "The committed copy was never sent");
+        if (committed) {
+            committedPuts.put(put.content(), put);
+            checkStored(put);
+        } else {
+            committedPuts.remove(put.content());
+        }
+    }
+
+    void addCopies(Content content, int delta) {
+        storageChanged = true;
+        if (copyCounts.merge(content, delta, Integer::sum) == 0) {
+            copyCounts.remove(content);
+            Put put = committedPuts.get(content);
+            if (put != null) {
+                checkStored(put);
+            }
+        }
+    }
+
+    void checkAfterEvent() {
+        // The core counts a refused allocation until it learns of the refusal.
+        if (storageChanged && node.faultyUntilNanos < node.queue.getNanos() - 10 * Durations.MILLISECOND) {
+            storageChanged = false;
+            NodeStatus status = node.getStatus();
+            checkCounter("lent", status.get(Metric.LENT_BYTES), node.lentMemory);
+            checkCounter(
+                    "local",
+                    status.get(Metric.STAGING_BYTES) + status.get(Metric.LOCAL_MEMORY_BYTES),
+                    node.localMemory);
+        }
+    }
+
+    private void checkCounter(String name, long countedBytes, SlotStore store) {
+        Violation.check(
+                countedBytes == store.getUsedBytes(),
+                "Accounting: {0} counts {1} {2} bytes but stores {3}",
+                node.info,
+                countedBytes,
+                name,
+                store.getUsedBytes());
+    }
+
+    private void checkStored(Put put) {
+        Violation.check(
+                copyCounts.containsKey(put.content())
+                        || node.faultyUntilNanos >= put.sentNanos()
+                        || put.owner().excusedUntilNanos >= put.sentNanos(),
+                "P1: {0} drops a committed copy of {1} without a fault",
+                node.info,
+                put.owner().info);
+    }
+}

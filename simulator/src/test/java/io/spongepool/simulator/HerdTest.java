@@ -1,0 +1,78 @@
+package io.spongepool.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Thirty tasks start together among forty equal lenders, on hints that are up to 10 s old. */
+class HerdTest {
+    private static final String SPEEDUP = "speedup of the slowest task";
+    private static final String IMBALANCE = "busiest lender over the mean";
+    private static final List<Mutation> BEST_OF_TWO = List.of();
+    private static final List<Mutation> MOST_FREE =
+            replaceChoice("java.util.Collections.max(candidates, java.util.Comparator.comparingLong(weight)"
+                    + ".thenComparing(holder -> holder.node.address()))");
+    private static final List<Mutation> RANDOM = replaceChoice("drawWeighted(preferred, holder -> 1)");
+
+    /** Owners ignore windows and the loads on replies, so that they know only the trackers' hints. */
+    private static final List<Mutation> HINTS_ONLY = List.of(
+            new Mutation("owner/HolderTable", "holder.load = load;", ""),
+            new Mutation(
+                    "owner/WorkingSet",
+                    "context.getRunningNanos() - holder.lastReplyRunningNanos > maxHintAgeNanos",
+                    "true"),
+            new Mutation(
+                    "owner/Mover",
+                    "reservation.inMemory() ? holder.memoryPutBytes : holder.diskPutBytes",
+                    "new ByteCounter(\"ignored\")"));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void spreadsLoadThatMostFreeChoiceConcentrates() throws Exception {
+        Map<?, ?> herd = runScenario(MOST_FREE, HINTS_ONLY);
+        Map<?, ?> production = runScenario(BEST_OF_TWO, List.of());
+        assertThat((Double) herd.get(IMBALANCE)).isGreaterThan(2);
+        assertThat((Double) production.get(IMBALANCE)).isLessThan(1.5);
+        assertThat((Double) production.get(SPEEDUP)).isGreaterThan(1.5 * (Double) herd.get(SPEEDUP));
+    }
+
+    @Test
+    @Tag("long")
+    void feedbackFromHoldersSlowsNoChoice() throws Exception {
+        Map<String, List<Mutation>> choices =
+                new TreeMap<>(Map.of("best of two", BEST_OF_TWO, "most free", MOST_FREE, "random", RANDOM));
+        for (var choice : choices.entrySet()) {
+            Map<?, ?> hintsOnly = runScenario(choice.getValue(), HINTS_ONLY);
+            Map<?, ?> feedback = runScenario(choice.getValue(), List.of());
+            System.out.printf("%s%n  hints only: %s%n  with feedback: %s%n", choice.getKey(), hintsOnly, feedback);
+            assertThat((Double) feedback.get(SPEEDUP)).isGreaterThan(0.95 * (Double) hintsOnly.get(SPEEDUP));
+        }
+    }
+
+    private static List<Mutation> replaceChoice(String expression) {
+        return List.of(new Mutation(
+                "owner/DestinationSelector",
+                "first = drawWeighted(preferred, weight); RemoteHolder second = drawWeighted(preferred, weight);",
+                "first = " + expression + "; RemoteHolder second = first;"));
+    }
+
+    private Map<?, ?> runScenario(List<Mutation> choice, List<Mutation> feedback) throws Exception {
+        List<Mutation> mutations =
+                Stream.concat(choice.stream(), feedback.stream()).toList();
+        try (var loader = Mutation.createClassLoader(mutations, Files.createTempDirectory(directory, "classes"))) {
+            return (Map<?, ?>) loader.loadClass(ScaleSimulation.class.getName())
+                    .getMethod("run", int.class, int.class, int.class)
+                    .invoke(null, 70, 30, 16);
+        }
+    }
+}
