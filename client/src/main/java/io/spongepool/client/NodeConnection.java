@@ -93,6 +93,10 @@ final class NodeConnection implements FrameChannel.Listener {
         return failure == null;
     }
 
+    boolean hasTimedOut() {
+        return TimeUnit.NANOSECONDS.toMillis(silentNanos) >= timeoutMillis;
+    }
+
     boolean isConnected() {
         return channel != null;
     }
@@ -269,7 +273,7 @@ final class NodeConnection implements FrameChannel.Listener {
     /** Back-pressure can delay a reply for any time, so a ping distinguishes a busy node from a frozen one. */
     private void checkSilence() {
         long silentMillis = TimeUnit.NANOSECONDS.toMillis(silentNanos);
-        if (silentMillis >= timeoutMillis) {
+        if (hasTimedOut()) {
             terminate(createUnavailableFailure("no reply for " + timeoutMillis + " ms"));
         } else if (silentMillis >= POLL_MILLIS
                 && channel != null

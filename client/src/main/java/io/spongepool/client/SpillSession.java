@@ -156,6 +156,10 @@ public final class SpillSession implements Closeable {
             }
         } catch (IOException e) {
             connection.terminate(new RequestFailure(null, e.toString()));
+            if (connection.hasTimedOut()) {
+                // A frozen node opens the session when it resumes.
+                SessionMaintenance.closeLater(connection.socket, identity);
+            }
             throw e;
         } finally {
             lock.unlock();

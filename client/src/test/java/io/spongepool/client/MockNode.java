@@ -1,0 +1,99 @@
+package io.spongepool.client;
+
+import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolVersion;
+import io.spongepool.protocol.SessionReply;
+import io.spongepool.protocol.TierBytes;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+
+/** Serves one file from a byte array on a real socket, with the faults that a test selects. */
+final class MockNode implements Closeable {
+    final Path socket;
+    final List<FrameHeader> requests = new CopyOnWriteArrayList<>();
+    volatile ByteBuffer preamble = ProtocolVersion.encodePreamble();
+    volatile boolean processVisible = true;
+
+    /** Returns the offset from which a read is served. */
+    volatile Function<FrameHeader, Long> offsetSelector = FrameHeader::offset;
+
+    private final ByteBuffer storedBytes = ByteBuffer.allocate(1 << 20);
+
+    private final ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    private volatile SocketChannel connection;
+
+    MockNode(Path directory) throws IOException {
+        socket = directory.resolve("node.sock");
+        listener.bind(UnixDomainSocketAddress.of(socket));
+        new Thread(this::acceptConnections).start();
+    }
+
+    void flipBit(int offset) {
+        storedBytes.put(offset, (byte) (storedBytes.get(offset) ^ 1));
+    }
+
+    void closeConnection() throws IOException {
+        connection.close();
+    }
+
+    List<MessageType> listRequestTypes() {
+        return requests.stream()
+                .map(FrameHeader::type)
+                .filter(type -> type != MessageType.PING)
+                .toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        closeConnection();
+    }
+
+    private void acceptConnections() {
+        while (listener.isOpen()) {
+            try (SocketChannel channel = listener.accept()) {
+                connection = channel;
+                receiveBytes(ProtocolVersion.PREAMBLE_BYTES);
+                channel.write(preamble.duplicate());
+                while (true) {
+                    serveRequest(FrameHeader.decode(receiveBytes(FrameHeader.BYTES)));
+                }
+            } catch (IOException e) {
+                // The client or the test has closed the connection.
+            }
+        }
+    }
+
+    private void serveRequest(FrameHeader request) throws IOException {
+        ByteBuffer body = receiveBytes(request.bodyLength());
+        requests.add(request);
+        if (request.type() == MessageType.APPEND) {
+            storedBytes.put((int) request.offset(), body, 0, body.remaining());
+        }
+        ByteBuffer reply = request.type() == MessageType.READ
+                ? storedBytes.slice(offsetSelector.apply(request).intValue(), request.length())
+                : new SessionReply(TierBytes.ZERO, processVisible).encode();
+        connection.write(FrameHeader.createReply(MessageType.SUCCESS, 0, reply.remaining(), request.requestId())
+                .encode(ByteBuffer.allocate(FrameHeader.BYTES))
+                .flip());
+        connection.write(reply);
+    }
+
+    private ByteBuffer receiveBytes(int count) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(count);
+        new DataInputStream(Channels.newInputStream(connection)).readFully(bytes.array());
+        return bytes;
+    }
+}

@@ -1,0 +1,124 @@
+package io.spongepool.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolVersion;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SpillSessionTest {
+    private final byte[] expected = new byte[3 * BlockFormat.PAYLOAD_BYTES + 100];
+    private MockNode node;
+
+    @BeforeEach
+    void startNode(@TempDir Path directory) throws IOException {
+        new Random(1).nextBytes(expected);
+        node = new MockNode(directory);
+    }
+
+    @AfterEach
+    void stopNode() throws IOException {
+        node.close();
+    }
+
+    @Test
+    void writesAndReadsSmallFileWithOneRequestEach() throws IOException {
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            assertThat(writeFile(session).openInputStream()).hasBinaryContent(expected);
+        }
+        assertThat(node.listRequestTypes())
+                .containsExactly(
+                        MessageType.OPEN_SESSION, MessageType.APPEND, MessageType.READ, MessageType.CLOSE_SESSION);
+    }
+
+    @Test
+    void repeatsCorruptReadInVerifyMode() throws IOException {
+        node.offsetSelector = read -> read.offset() + (read.hasFlag(FrameHeader.VERIFY) ? 0 : 1);
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            assertThat(writeFile(session).openInputStream()).hasBinaryContent(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4091, 4092, 4095, 4096, 3 * 4096, 3 * 4096 + 99})
+    void reportsPersistentBitFlip(int offset) throws IOException {
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            SpillInputStream input = writeFile(session).openInputStream();
+            node.flipBit(offset);
+            assertMismatch(input, expected.length, offset / BlockFormat.BLOCK_BYTES * BlockFormat.PAYLOAD_BYTES);
+            node.flipBit(offset);
+            assertThat(input).hasBinaryContent(expected);
+        }
+    }
+
+    @Test
+    void rejectsValidBlockOfOtherFileOrOffset() throws IOException {
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            SpillFile overwrittenFile = writeFile(session);
+            SpillFile file = writeFile(session);
+            assertMismatch(overwrittenFile.openInputStream(), 1, 0);
+            node.offsetSelector = read -> read.offset() + BlockFormat.BLOCK_BYTES;
+            assertMismatch(file.openInputStream(), 1, 0);
+        }
+    }
+
+    @Test
+    void reportsVersionMismatch() {
+        node.preamble = ProtocolVersion.encodePreamble().putChar(4, (char) 7).putChar(6, (char) 9);
+        assertThatThrownBy(() -> SpillSession.open(node.socket, "task"))
+                .isInstanceOf(NodeUnavailableException.class)
+                .hasMessageContaining("versions 1 to 1 and its peer 7 to 9");
+    }
+
+    @Test
+    void reattachesIdleSessionOfInvisibleProcess() throws IOException {
+        node.processVisible = false;
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            node.closeConnection();
+            await().atMost(Duration.ofSeconds(20))
+                    .until(() -> node.listRequestTypes().contains(MessageType.ATTACH_SESSION));
+            assertThat(writeFile(session).openInputStream()).hasBinaryContent(expected);
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void failsAfterSixtySecondsWithoutNode() throws IOException {
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            node.close();
+            assertThatThrownBy(() -> writeFile(session)).isInstanceOf(NodeUnavailableException.class);
+            assertThat(Duration.ofNanos(session.getStatistics().blockedNanos()))
+                    .isBetween(Duration.ofSeconds(60), Duration.ofSeconds(90));
+        }
+    }
+
+    private SpillFile writeFile(SpillSession session) throws IOException {
+        SpillFile file = session.createFile();
+        try (SpillOutputStream output = file.openOutputStream()) {
+            output.write(expected);
+        }
+        return file;
+    }
+
+    private static void assertMismatch(SpillInputStream input, int length, int expectedPosition) {
+        assertThatThrownBy(() -> input.read(new byte[length]))
+                .isInstanceOf(DataUnavailableException.class)
+                .hasMessageEndingWith("at position " + expectedPosition);
+    }
+}
