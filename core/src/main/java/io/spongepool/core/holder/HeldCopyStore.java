@@ -15,6 +15,10 @@ import io.spongepool.core.status.Metric;
 final class HeldCopyStore {
     final ByteCounter ownerBackedBytes = new ByteCounter("owner-backed memory");
     final ByteCounter diskBytes = new ByteCounter("held disk space");
+
+    /** Some disk copies may be unreadable. {@link DiskScrubber} clears this. */
+    boolean diskSuspect;
+
     private final NodeContext context;
     private final Capacity capacity;
     private final MemoryStore memory;
@@ -119,6 +123,7 @@ final class HeldCopyStore {
             return false;
         }
         copy.state = HeldCopy.State.UNVERIFIED;
+        diskSuspect = true;
         diskBytes.add(copy.getSlotBytes());
         return true;
     }
@@ -143,14 +148,17 @@ final class HeldCopyStore {
         if (copy.isInMemory()) {
             memory.read(copy.address, offset, length, callback);
         } else if (copy.isOnDisk()) {
-            disk.read(copy.address, offset, length, callback);
+            disk.read(copy.address, offset, length, Callback.of(callback::onSuccess, failure -> {
+                diskSuspect = true;
+                callback.onFailure(failure);
+            }));
         } else {
             callback.onFailure(createMissingFailure(copy));
         }
     }
 
     /** Reads a whole copy, and frees it if it is corrupt, so that its owner repairs it after the next renewal. */
-    private void readVerified(HeldCopy copy, Callback<Payload> callback) {
+    void readVerified(HeldCopy copy, Callback<Payload> callback) {
         readSlot(
                 copy,
                 0,

@@ -1,6 +1,5 @@
 package io.spongepool.core.holder;
 
-import io.spongepool.core.api.Callback;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.SequenceDigest;
@@ -9,13 +8,11 @@ import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -98,14 +95,12 @@ final class LeaseTable {
     }
 
     void finishRecovery() {
-        Queue<HeldCopy> restored = new ArrayDeque<>();
+
         for (Lease lease : leases.values()) {
             lease.expiryNanos = context.getRunningNanos()
                     + context.settings.getLeaseDuration().toNanos();
             lease.copies.values().removeIf(copy -> !store.restore(copy));
-            restored.addAll(lease.copies.values());
         }
-        context.schedule(0, () -> verifyNextCopy(restored));
     }
 
     void writeSnapshot(Consumer<LogRecord> output) {
@@ -115,34 +110,5 @@ final class LeaseTable {
                     .map(HeldCopy::toRecord)
                     .forEach(output);
         }
-    }
-
-    /** Finds copies that an old disk lacks before a read needs them, using at most half of the disk's time. */
-    private void verifyNextCopy(Queue<HeldCopy> copies) {
-        while (!copies.isEmpty() && copies.element().state != HeldCopy.State.UNVERIFIED) {
-            copies.remove();
-        }
-        HeldCopy copy = copies.poll();
-        if (copy == null) {
-            return;
-        }
-        long startNanos = context.getNanos();
-        Runnable proceed = () -> context.schedule(
-                Math.min(context.getNanos() - startNanos, Durations.SECOND), () -> verifyNextCopy(copies));
-        store.read(
-                copy,
-                0,
-                copy.length,
-                Callback.of(
-                        data -> {
-                            data.release();
-                            proceed.run();
-                        },
-                        failure -> {
-                            if (copy.state == HeldCopy.State.UNVERIFIED) {
-                                store.free(copy);
-                            }
-                            proceed.run();
-                        }));
     }
 }

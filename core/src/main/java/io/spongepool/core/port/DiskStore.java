@@ -17,6 +17,9 @@ public interface DiskStore extends ChunkStore {
     /** Returns the positive rate that the healthy directories together sustain beside other jobs. */
     long getWriteBytesPerSecond();
 
+    /** Returns the number of directories that are skipped after an I/O error. */
+    int countFailedDirectories();
+
     /** Returns whether other jobs are using the disks, so that optional writes would slow them. */
     boolean isContended();
 }

@@ -142,6 +142,11 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
                 .toList();
     }
 
+    @Override
+    public int countFailedDirectories() {
+        return listFailedDirectories().size();
+    }
+
     /** Keeps the files, for the next process to restore. */
     @Override
     public void close() {

@@ -64,6 +64,11 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     }
 
     @Override
+    public int countFailedDirectories() {
+        return failing ? 1 : 0;
+    }
+
+    @Override
     public boolean isContended() {
         return contended;
     }

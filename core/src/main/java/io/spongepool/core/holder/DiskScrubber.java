@@ -1,0 +1,65 @@
+package io.spongepool.core.holder;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Verifies every held disk copy after a restart or a disk error, using at most half of the disk's time. Owners repair
+ * only what is missing from the inventory, and no task reads parity, so unreadable copies must be found and freed here.
+ */
+final class DiskScrubber {
+    private final NodeContext context;
+    private final HeldCopyStore store;
+    private final LeaseTable leases;
+    private final Queue<HeldCopy> queue = new ArrayDeque<>();
+    private boolean running;
+    private int failedDirectoryCount;
+
+    DiskScrubber(NodeContext context, HeldCopyStore store, LeaseTable leases) {
+        this.context = context;
+        this.store = store;
+        this.leases = leases;
+    }
+
+    void onTick() {
+        int previousCount = failedDirectoryCount;
+        failedDirectoryCount = context.environment.disk().countFailedDirectories();
+        store.diskSuspect |= failedDirectoryCount > previousCount;
+        if (store.diskSuspect && !running) {
+            store.diskSuspect = false;
+            for (Lease lease : leases.getLeases()) {
+                lease.copies.values().stream().filter(HeldCopy::isOnDisk).forEach(queue::add);
+            }
+            verifyNextCopy();
+        }
+    }
+
+    private void verifyNextCopy() {
+        while (!queue.isEmpty() && !queue.element().isOnDisk()) {
+            queue.remove();
+        }
+        HeldCopy copy = queue.poll();
+        running = copy != null;
+        if (copy == null) {
+            return;
+        }
+        long startNanos = context.getNanos();
+        Runnable proceed = () ->
+                context.schedule(Math.min(context.getNanos() - startNanos, Durations.SECOND), this::verifyNextCopy);
+        store.readVerified(
+                copy,
+                Callback.of(
+                        data -> {
+                            copy.state = HeldCopy.State.ON_DISK;
+                            data.release();
+                            proceed.run();
+                        },
+                        failure -> {
+                            store.free(copy);
+                            proceed.run();
+                        }));
+    }
+}
