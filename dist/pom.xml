@@ -9,11 +9,106 @@
   </parent>
   <artifactId>spongepool-dist</artifactId>
   <description>Tarball and Debian package</description>
+  <packaging>pom</packaging>
 
+  <!-- These only order the build. -->
   <dependencies>
     <dependency>
       <groupId>io.spongepool</groupId>
       <artifactId>spongepool-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-hadoop</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-spark</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-pig</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-demo</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-bench</artifactId>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.5.1</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>bash</executable>
+              <commandlineArgs>src/stage.sh ${project.version}</commandlineArgs>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.vafer</groupId>
+        <artifactId>jdeb</artifactId>
+        <version>1.15</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>jdeb</goal>
+            </goals>
+            <configuration>
+              <skipPOMs>false</skipPOMs>
+              <deb>${project.build.directory}/spongepool_${project.version}_all.deb</deb>
+              <dataSet>
+                <data>
+                  <src>${project.build.directory}/deb</src>
+                  <type>directory</type>
+                  <excludes>bin/spongepool</excludes>
+                  <mapper>
+                    <type>perm</type>
+                    <prefix>/opt/spongepool</prefix>
+                  </mapper>
+                </data>
+                <data>
+                  <src>${project.build.directory}/deb/bin/spongepool</src>
+                  <type>file</type>
+                  <mapper>
+                    <type>perm</type>
+                    <prefix>/opt/spongepool/bin</prefix>
+                    <filemode>755</filemode>
+                  </mapper>
+                </data>
+                <data>
+                  <src>${project.basedir}/src/deb/spongepool.service</src>
+                  <type>file</type>
+                  <mapper>
+                    <type>perm</type>
+                    <prefix>/lib/systemd/system</prefix>
+                  </mapper>
+                </data>
+                <data>
+                  <type>link</type>
+                  <linkName>/usr/bin/spongepool</linkName>
+                  <linkTarget>/opt/spongepool/bin/spongepool</linkTarget>
+                </data>
+              </dataSet>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -2,7 +2,9 @@ package io.spongepool.node.config;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,6 +21,18 @@ final class HostProbe {
 
     static String readHostName() throws IOException {
         return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).get(0);
+    }
+
+    /** Returns the local address of the route to {@code host:port}. Connecting a datagram socket sends nothing. */
+    static Optional<InetAddress> findSourceAddress(String address) {
+        int separatorIndex = address.lastIndexOf(':');
+        try (DatagramSocket socket = new DatagramSocket()) {
+            socket.connect(new InetSocketAddress(
+                    address.substring(0, separatorIndex), Integer.parseInt(address.substring(separatorIndex + 1))));
+            return Optional.of(socket.getLocalAddress());
+        } catch (IOException e) {
+            return Optional.empty();
+        }
     }
 
     /** Returns the speed of the interface that has {@code address}, in bytes per second. */

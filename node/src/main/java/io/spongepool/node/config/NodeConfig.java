@@ -75,7 +75,7 @@ public final class NodeConfig implements CoreSettings {
         }
 
         String host = find(Settings.NODE_HOST).orElse(HostProbe.readHostName());
-        InetAddress address = resolveHost(Settings.NODE_HOST, host);
+        InetAddress address = resolveOwnAddress(host);
         check(
                 !address.isAnyLocalAddress(),
                 Settings.NODE_HOST,
@@ -234,6 +234,18 @@ public final class NodeConfig implements CoreSettings {
         Optional<Path> script = find(Settings.RACK_SCRIPT);
         check(rack.isEmpty() || script.isEmpty(), Settings.RACK_ID, "cannot be combined with " + Settings.RACK_SCRIPT);
         return script.isPresent() ? HostProbe.runTopologyScript(script.get(), address) : rack.orElse("/default-rack");
+    }
+
+    /** Debian maps the machine's own name to 127.0.1.1, which has no link speed and which no topology script knows. */
+    private InetAddress resolveOwnAddress(String host) throws ConfigException {
+        InetAddress address = resolveHost(Settings.NODE_HOST, host);
+        return address.isLoopbackAddress() && find(Settings.NODE_HOST).isEmpty()
+                ? getSeeds().stream()
+                        .flatMap(seed -> HostProbe.findSourceAddress(seed).stream())
+                        .filter(source -> !source.isLoopbackAddress())
+                        .findFirst()
+                        .orElse(address)
+                : address;
     }
 
     private InetAddress resolveHost(Setting<String> setting, String host) throws ConfigException {

@@ -96,6 +96,19 @@ final class NodeConfigTest {
     }
 
     @Test
+    void resolvesAdministratorsByNameOrNumber() throws IOException {
+        assertThat(loadConfig("admin.users=root, 1234").getAdminUserIds()).containsExactlyInAnyOrder(0, 1234);
+        assertThatThrownBy(() -> loadConfig("admin.users=no-such-user"))
+                .hasMessageContainingAll("admin.users", "no-such-user");
+    }
+
+    @Test
+    void findsTheLocalAddressOfARoute() {
+        assertThat(HostProbe.findSourceAddress("127.0.0.9:7420").orElseThrow().getHostAddress())
+                .isEqualTo("127.0.0.1");
+    }
+
+    @Test
     void rateCapLowersTheLinkRate() throws IOException {
         assertThat(loadConfig("network.send-rate=1 Gbit/s").getLinkBytesPerSecond())
                 .isEqualTo(125_000_000);
