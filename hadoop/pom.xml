@@ -11,6 +11,7 @@
   <description>MapReduce plugins and YARN auxiliary service</description>
 
   <properties>
+    <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
     <!-- The oldest supported version: the jar also runs on later ones. -->
     <hadoop.version>3.4.3</hadoop.version>
   </properties>
