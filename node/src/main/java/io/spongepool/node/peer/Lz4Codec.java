@@ -3,14 +3,36 @@ package io.spongepool.node.peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
+import org.slf4j.LoggerFactory;
 
 /** Converts payloads to and from LZ4 blocks. The native library loads on first use. */
 final class Lz4Codec {
-    private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+    private static final LZ4Factory LZ4 = loadLibrary();
 
     private Lz4Codec() {}
+
+    /** lz4-java deletes its extracted library only on a normal exit, so every node process would leave one behind. */
+    private static LZ4Factory loadLibrary() {
+        LZ4Factory factory = LZ4Factory.fastestInstance();
+        try {
+            Matcher library = Pattern.compile("/.*/liblz4-java-[0-9]+\\.so$", Pattern.MULTILINE)
+                    .matcher(Files.readString(Path.of("/proc/self/maps")));
+            if (library.find()) {
+                Files.deleteIfExists(Path.of(library.group()));
+                Files.deleteIfExists(Path.of(library.group() + ".lck"));
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger(Lz4Codec.class).warn("Cannot delete the extracted LZ4 library: {}", e.toString());
+        }
+        return factory;
+    }
 
     /** Borrows {@code frame} and returns a new frame, which may be longer. */
     static Frame compressFrame(Frame frame, ByteBufAllocator allocator) {
