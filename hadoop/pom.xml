@@ -14,6 +14,9 @@
     <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
     <!-- The oldest supported version: the jar also runs on later ones. -->
     <hadoop.version>3.4.3</hadoop.version>
+    <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
+    <!-- Test classes run concurrently where there are ten cores for each. -->
+    <forkCount>0.1C</forkCount>
   </properties>
 
   <dependencies>

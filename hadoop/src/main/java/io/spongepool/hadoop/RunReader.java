@@ -64,8 +64,7 @@ final class RunReader {
         if (position == fileLength) {
             return false;
         }
-        // Aligned reads consume whole checksum blocks, so the client needs to retain none between calls.
-        bufferStart = position - position % BUFFER_BYTES;
+        bufferStart = position;
         bufferEnd = bufferStart;
         int count = (int) Math.min(buffer.length, fileLength - bufferStart);
         try {
