@@ -16,6 +16,9 @@
     <module>cluster</module>
     <module>hadoop</module>
     <module>demo</module>
+    <module>agent</module>
+    <module>agent/parent</module>
+    <module>spark/runtime-3.5</module>
     <module>spark</module>
     <module>pig</module>
     <module>simulator</module>

@@ -4,16 +4,39 @@
   <modelVersion>4.0.0</modelVersion>
   <parent>
     <groupId>io.spongepool</groupId>
-    <artifactId>spongepool-parent</artifactId>
+    <artifactId>spongepool-agent-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../agent/parent</relativePath>
   </parent>
   <artifactId>spongepool-spark</artifactId>
   <description>Java agent for Spark spills</description>
 
+  <properties>
+    <agent.class>io.spongepool.spark.SparkAgent</agent.class>
+  </properties>
+
   <dependencies>
     <dependency>
+      <groupId>org.apache.spark</groupId>
+      <artifactId>spark-sql_2.13</artifactId>
+      <version>4.3.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <!-- Only orders the build. -->
+    <dependency>
       <groupId>io.spongepool</groupId>
-      <artifactId>spongepool-client</artifactId>
+      <artifactId>spongepool-spark-runtime-3.5</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <type>pom</type>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

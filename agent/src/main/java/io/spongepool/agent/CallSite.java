@@ -1,0 +1,84 @@
+package io.spongepool.agent;
+
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/**
+ * A call in an engine class that is replaced by a call to a static hook. No replacement adds a branch or a local
+ * variable, so the class's stack map frames stay valid.
+ *
+ * @param target the called method, as {@code owner.name(arguments)result} in class file notation
+ * @param hook the static method, in the same notation
+ */
+public record CallSite(Kind kind, String target, String hook) {
+    private static final String STREAM_HOOKS = "io/spongepool/agent/StreamHooks.";
+
+    public static final CallSite OPEN_INPUT = new CallSite(
+            Kind.REPLACE_CONSTRUCTOR,
+            "java/io/FileInputStream.<init>(Ljava/io/File;)V",
+            STREAM_HOOKS + "openInputStream(Ljava/io/File;)Ljava/io/FileInputStream;");
+    public static final CallSite OPEN_OUTPUT = new CallSite(
+            Kind.REPLACE_CONSTRUCTOR,
+            "java/io/FileOutputStream.<init>(Ljava/io/File;)V",
+            STREAM_HOOKS + "openOutputStream(Ljava/io/File;)Ljava/io/FileOutputStream;");
+    public static final CallSite OPEN_APPENDING_OUTPUT = new CallSite(
+            Kind.REPLACE_CONSTRUCTOR,
+            "java/io/FileOutputStream.<init>(Ljava/io/File;Z)V",
+            STREAM_HOOKS + "openOutputStream(Ljava/io/File;Z)Ljava/io/FileOutputStream;");
+    public static final CallSite SYNC_DESCRIPTOR = new CallSite(
+            Kind.REPLACE, "java/io/FileDescriptor.sync()V", STREAM_HOOKS + "syncDescriptor(Ljava/io/FileDescriptor;)V");
+
+    /** What the hook receives and returns. */
+    public enum Kind {
+        /** The hook takes the receiver and the arguments, and returns the result. */
+        REPLACE,
+        /** As {@link #REPLACE}, and the hook also takes {@code this} of the enclosing method. */
+        REPLACE_WITH_CALLER,
+        /** As {@link #REPLACE}, and the hook also takes the enclosing instance method's only, boolean parameter. */
+        REPLACE_WITH_CALLER_FLAG,
+        /** The hook takes the constructor's arguments and returns the object. */
+        REPLACE_CONSTRUCTOR
+    }
+
+    boolean acceptsCaller(int access, String descriptor) {
+        boolean isInstanceMethod = (access & Opcodes.ACC_STATIC) == 0;
+        return switch (kind) {
+            case REPLACE, REPLACE_CONSTRUCTOR -> true;
+            case REPLACE_WITH_CALLER -> isInstanceMethod;
+            case REPLACE_WITH_CALLER_FLAG -> isInstanceMethod && descriptor.startsWith("(Z)");
+        };
+    }
+
+    void emitHookCall(MethodVisitor method) {
+        if (kind == Kind.REPLACE_WITH_CALLER) {
+            method.visitVarInsn(Opcodes.ALOAD, 0);
+        } else if (kind == Kind.REPLACE_WITH_CALLER_FLAG) {
+            method.visitVarInsn(Opcodes.ILOAD, 1);
+        }
+        int nameIndex = hook.indexOf('.') + 1;
+        int descriptorIndex = hook.indexOf('(');
+        method.visitMethodInsn(
+                Opcodes.INVOKESTATIC,
+                hook.substring(0, nameIndex - 1),
+                hook.substring(nameIndex, descriptorIndex),
+                hook.substring(descriptorIndex),
+                false);
+        if (kind == Kind.REPLACE_CONSTRUCTOR) {
+            // NEW and DUP left two uninitialized references below the hook's result.
+            method.visitInsn(Opcodes.DUP_X2);
+            method.visitInsn(Opcodes.POP);
+            method.visitInsn(Opcodes.POP2);
+        }
+    }
+
+    /** Whether {@code reference} names the constructed class although the hook returns only a supertype of it. */
+    boolean conflictsWithReference(String reference) {
+        if (kind != Kind.REPLACE_CONSTRUCTOR) {
+            return false;
+        }
+        String owner = target.substring(0, target.indexOf('.'));
+        return reference.contains(owner)
+                && !hook.endsWith(Type.getObjectType(owner).getDescriptor());
+    }
+}

@@ -1,0 +1,118 @@
+package io.spongepool.agent;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+
+/** Replaces the call sites of one class, and checks that the class reaches files in no other way. */
+final class ClassRewriter extends ClassVisitor {
+    /** The methods of {@code File} that {@link RedirectedFile} overrides, or whose result is only logged. */
+    private static final Set<String> SUPPORTED_FILE_METHODS =
+            Set.of("length", "exists", "delete", "deleteOnExit", "getPath", "getAbsolutePath", "toString");
+
+    private final RewritePlan plan;
+    private final String className;
+    private final List<CallSite> sites;
+    private final List<String> missingTargets = new ArrayList<>();
+
+    private ClassRewriter(RewritePlan plan, String className, ClassWriter writer) {
+        super(Opcodes.ASM9, writer);
+        this.plan = plan;
+        this.className = className;
+        this.sites = Objects.requireNonNull(plan.sitesByClass().get(className));
+        for (CallSite site : sites) {
+            missingTargets.add(site.target());
+        }
+    }
+
+    /**
+     * Returns the rewritten class file.
+     *
+     * @throws IllegalArgumentException if the class does not match the plan
+     */
+    static byte[] rewriteClass(RewritePlan plan, byte[] classFile) {
+        ClassReader reader = new ClassReader(classFile);
+        ClassWriter writer = new ClassWriter(reader, 0);
+        ClassRewriter rewriter = new ClassRewriter(plan, reader.getClassName(), writer);
+        reader.accept(rewriter, 0);
+        if (!rewriter.missingTargets.isEmpty()) {
+            throw rewriter.createMismatch("does not call " + rewriter.missingTargets.get(0));
+        }
+        return writer.toByteArray();
+    }
+
+    @Override
+    public MethodVisitor visitMethod(int access, String name, String descriptor, String signature, String[] thrown) {
+        return new MethodRewriter(super.visitMethod(access, name, descriptor, signature, thrown), access, descriptor);
+    }
+
+    private IllegalArgumentException createMismatch(String difference) {
+        return new IllegalArgumentException(className + " " + difference);
+    }
+
+    private void checkReference(String reference) {
+        for (CallSite site : sites) {
+            if (site.conflictsWithReference(reference)) {
+                throw createMismatch("has an unexpected reference to " + reference);
+            }
+        }
+    }
+
+    private void checkFileAccess(String owner, String name, String descriptor) {
+        boolean usesFile = owner.equals("java/io/File")
+                ? !SUPPORTED_FILE_METHODS.contains(name)
+                : descriptor.lastIndexOf("Ljava/io/File;", descriptor.indexOf(')')) >= 0;
+        if (usesFile
+                && !plan.sitesByClass().containsKey(owner)
+                && !plan.allowedFileCalls().contains(owner + "." + name)) {
+            throw createMismatch("has an unexpected file access through " + owner + "." + name);
+        }
+    }
+
+    private final class MethodRewriter extends MethodVisitor {
+        private final int callerAccess;
+        private final String callerDescriptor;
+
+        MethodRewriter(MethodVisitor next, int callerAccess, String callerDescriptor) {
+            super(Opcodes.ASM9, next);
+            this.callerAccess = callerAccess;
+            this.callerDescriptor = callerDescriptor;
+        }
+
+        @Override
+        public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
+            String target = owner + "." + name + descriptor;
+            for (CallSite site : sites) {
+                if (site.target().equals(target)) {
+                    if (!site.acceptsCaller(callerAccess, callerDescriptor)) {
+                        throw createMismatch("calls " + target + " from an unexpected method " + callerDescriptor);
+                    }
+                    site.emitHookCall(mv);
+                    missingTargets.remove(target);
+                    return;
+                }
+            }
+            checkReference(target);
+            checkFileAccess(owner, name, descriptor);
+            super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+        }
+
+        @Override
+        public void visitFieldInsn(int opcode, String owner, String name, String descriptor) {
+            checkReference(descriptor);
+            super.visitFieldInsn(opcode, owner, name, descriptor);
+        }
+
+        @Override
+        public void visitMaxs(int maxStack, int maxLocals) {
+            // A constructor's hook adds its result and one copy of it.
+            super.visitMaxs(maxStack + 2, maxLocals);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.spongepool.agent;
+
+import io.spongepool.client.SpillSession;
+import io.spongepool.client.SpillStatistics;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The spill files of one task attempt. Its session is opened on the first spill. Thread-safe. */
+public final class SpillStore implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpillStore.class);
+
+    private final @Nullable String socket;
+    private final String taskName;
+    private final AtomicLong sealedBytes = new AtomicLong();
+    private final AtomicLong sealedFileCount = new AtomicLong();
+    private @Nullable SpillSession session;
+    private boolean usesLocalDisk;
+    private volatile boolean isClosed;
+
+    /**
+     * Creates a store without contacting the node.
+     *
+     * @param socket the agent's argument: the node's socket, or null or blank for the client's default
+     */
+    public SpillStore(@Nullable String socket, String taskName) {
+        this.socket = socket;
+        this.taskName = taskName;
+    }
+
+    /** Returns the file to use instead of {@code localFile}, or nothing if the spill must go to local disk. */
+    public synchronized Optional<File> createFile(File localFile) {
+        if (usesLocalDisk || isClosed) {
+            return Optional.empty();
+        }
+        try {
+            if (session == null) {
+                session = socket == null || socket.isBlank()
+                        ? SpillSession.open(taskName)
+                        : SpillSession.open(Path.of(socket.strip()), taskName);
+            }
+            return Optional.of(new RedirectedFile(localFile, this, session.createFile()));
+        } catch (IOException e) {
+            switchToLocalDisk(e);
+            return Optional.empty();
+        }
+    }
+
+    /** Frees the remaining files and logs the totals. It never throws, because the task's result is complete. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        if (session == null) {
+            return;
+        }
+        try {
+            session.close();
+        } catch (IOException e) {
+            LOGGER.warn("Spongepool could not close the session of {}: {}", taskName, e.toString());
+        }
+        SpillStatistics statistics = session.getStatistics();
+        session = null;
+        LOGGER.info(
+                "{} spilled {} bytes in {} files to Spongepool and was blocked for {} ms; {}",
+                taskName,
+                sealedBytes,
+                sealedFileCount,
+                TimeUnit.NANOSECONDS.toMillis(statistics.blockedNanos()),
+                statistics.writtenBytes());
+    }
+
+    String getTaskName() {
+        return taskName;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void recordSealedFile(long length) {
+        sealedBytes.addAndGet(length);
+        sealedFileCount.incrementAndGet();
+    }
+
+    /** Sends all later spills to local disk. Otherwise Pig would retry a failed spill for every added tuple. */
+    synchronized void switchToLocalDisk(IOException cause) {
+        if (!usesLocalDisk) {
+            usesLocalDisk = true;
+            LOGGER.warn("Spongepool is unavailable, so {} spills to local disk: {}", taskName, cause.toString());
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package io.spongepool.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The behavior that every engine's agent must have, on real node and engine processes. */
+public abstract class AbstractAgentTest {
+    private static final int NODE_COUNT = 5;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private Path directory;
+
+    @AutoClose
+    private LocalCluster cluster;
+
+    /** Starts a job that spills about 100 MB and reaches the barrier when it starts to read them. */
+    protected abstract JobProcess startBarrierJob(List<String> jvmOptions) throws IOException;
+
+    /** Returns the results of {@link #startBarrierJob}, computed without the engine. */
+    protected abstract List<String> computeBarrierJobResults();
+
+    protected abstract String getLocalSpillPrefix();
+
+    /** Checks what the engine does after an attempt has failed. */
+    protected abstract void assertOutcomeOfFailedAttempt(JobProcess job) throws IOException;
+
+    @BeforeEach
+    protected void startCluster() throws IOException {
+        // The owner's buffers are small, so that most spilled bytes exist only on lenders.
+        cluster = LocalCluster.builder(directory.resolve("cluster"))
+                .nodeCount(NODE_COUNT)
+                .memoryBytes(128L << 20)
+                .diskBytes(1L << 30)
+                .setting("placement.strict-tier-order", "true")
+                .setting("disk.write-rate", "100 MiB/s")
+                .setting(0, "memory.size", "0")
+                .setting(0, "staging.size", "16m")
+                .setting(0, "read-buffer.size", "16m")
+                .start();
+    }
+
+    @Test
+    protected void survivesLenderCrash() throws IOException {
+        try (JobProcess job = startBarrierJob(getAgentOptions())) {
+            job.waitForBarrier();
+            assertThat(job.findFiles(getLocalSpillPrefix())).isEmpty();
+            findFullestLender().kill();
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+            assertThat(getOwner().getMetric("REBUILT_BYTES_TOTAL")).isPositive();
+            assertClusterIsEmpty();
+        }
+    }
+
+    @Test
+    protected void failsAttemptWhenDataIsLost() throws IOException {
+        try (JobProcess job = startBarrierJob(getAgentOptions())) {
+            job.waitForBarrier();
+            for (LocalNode lender : getLenders()) {
+                lender.kill();
+            }
+            for (LocalNode lender : getLenders()) {
+                lender.start();
+            }
+            job.releaseBarrier();
+
+            assertOutcomeOfFailedAttempt(job);
+            assertThat(job.findLogLines("Spongepool could not read spill file"))
+                    .anyMatch(line -> line.contains("DataUnavailableException"));
+            assertClusterIsEmpty();
+        }
+    }
+
+    @Test
+    protected void usesLocalDiskWithoutNode() throws IOException {
+        getOwner().kill();
+        try (JobProcess job = startBarrierJob(getAgentOptions())) {
+            job.waitForBarrier();
+            assertThat(job.findFiles(getLocalSpillPrefix())).isNotEmpty();
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+            assertThat(job.findLogLines("Spongepool is unavailable")).hasSize(1);
+        }
+    }
+
+    @Test
+    protected void freesSpillsOfKilledProcess() throws IOException {
+        try (JobProcess job = startBarrierJob(getAgentOptions())) {
+            job.waitForBarrier();
+            assertThat(findFullestLender().getMetric("LENT_BYTES")).isPositive();
+        }
+        assertClusterIsEmpty();
+    }
+
+    protected final Path createJobDirectory() throws IOException {
+        return Files.createTempDirectory(directory, "job");
+    }
+
+    protected final LocalNode getOwner() {
+        return cluster.getNode(0);
+    }
+
+    protected final List<String> getAgentOptions() {
+        return List.of("-javaagent:" + System.getProperty("agent.jar") + "="
+                + getOwner().getSocket());
+    }
+
+    /** Returns the test classes of the engine's module and of this one, and no main class of either. */
+    protected final String getJobClassPath() {
+        return findCodeSource(getClass()) + ":" + findCodeSource(JobBarrier.class);
+    }
+
+    /** Returns the total that the job's tasks logged, after checking it against the node's count. */
+    protected final long verifyStoredBytes(JobProcess job) throws IOException {
+        long loggedBytes = job.findLogLines(" files to Spongepool").stream()
+                .mapToLong(line -> Long.parseLong(line.replaceFirst(".* spilled (\\d+) bytes .*", "$1")))
+                .sum();
+        // The node also counts the client's checksums, which add just under 0.1%.
+        assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL"))
+                .isBetween(loggedBytes, loggedBytes + loggedBytes / 1000);
+        return loggedBytes;
+    }
+
+    protected final void assertClusterIsEmpty() {
+        await().atMost(Duration.ofSeconds(60)).untilAsserted(() -> {
+            for (LocalNode node : cluster.getNodes()) {
+                if (node.isRunning()) {
+                    assertThat(node.getMetrics())
+                            .containsEntry("SESSIONS", 0L)
+                            .containsEntry("FILES", 0L)
+                            .containsEntry("STAGING_BYTES", 0L)
+                            .containsEntry("HELD_CHUNKS", 0L);
+                }
+            }
+        });
+    }
+
+    private static Path findCodeSource(Class<?> type) {
+        return Path.of(URI.create(
+                type.getProtectionDomain().getCodeSource().getLocation().toString()));
+    }
+
+    private List<LocalNode> getLenders() {
+        return cluster.getNodes().subList(1, NODE_COUNT);
+    }
+
+    private LocalNode findFullestLender() throws IOException {
+        LocalNode fullest = cluster.getNode(1);
+        for (LocalNode lender : getLenders()) {
+            if (lender.getMetric("LENT_BYTES") > fullest.getMetric("LENT_BYTES")) {
+                fullest = lender;
+            }
+        }
+        return fullest;
+    }
+}

@@ -1,0 +1,48 @@
+package io.spongepool.pig;
+
+import static io.spongepool.agent.CallSite.OPEN_INPUT;
+import static io.spongepool.agent.CallSite.OPEN_OUTPUT;
+
+import io.spongepool.agent.CallSite;
+import io.spongepool.agent.RewritePlan;
+import io.spongepool.agent.SpillTransformer;
+import java.lang.instrument.Instrumentation;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The entry point of {@code -javaagent:spongepool-pig.jar[=SOCKET]}. */
+public final class PigAgent {
+    private static final String DATA = "org/apache/pig/data/";
+    private static final CallSite CREATE_SPILL_FILE = new CallSite(
+            CallSite.Kind.REPLACE_WITH_CALLER,
+            "java/io/File.createTempFile(Ljava/lang/String;Ljava/lang/String;)Ljava/io/File;",
+            "io/spongepool/pig/PigHooks.createSpillFile(Ljava/lang/String;Ljava/lang/String;Ljava/lang/Object;)Ljava/io/File;");
+
+    private static final RewritePlan PLAN = new RewritePlan(
+            "Pig",
+            Map.of(
+                    DATA + "DefaultAbstractBag", List.of(CREATE_SPILL_FILE, OPEN_OUTPUT),
+                    DATA + "DefaultDataBag$DefaultDataBagIterator", List.of(OPEN_INPUT),
+                    DATA + "SortedDataBag$SortedDataBagIterator", List.of(OPEN_INPUT),
+                    DATA + "DistinctDataBag$DistinctDataBagIterator", List.of(OPEN_INPUT),
+                    DATA + "InternalCachedBag$CachedBagIterator", List.of(OPEN_INPUT),
+                    DATA + "InternalSortedBag$SortedDataBagIterator", List.of(OPEN_INPUT),
+                    DATA + "InternalDistinctBag$DistinctDataBagIterator", List.of(OPEN_INPUT),
+                    DATA + "FileList", List.of()),
+            // DefaultAbstractBag creates java.io.tmpdir with these.
+            Set.of("java/io/File.<init>", "java/io/File.mkdir"));
+
+    private PigAgent() {}
+
+    public static void premain(@Nullable String argument, Instrumentation instrumentation) {
+        PigHooks.setSocket(argument);
+        instrumentation.addTransformer(new SpillTransformer(PLAN, ClassLoader.getSystemClassLoader(), System.err));
+    }
+
+    static boolean hasRewrittenIterator(Class<?> type) {
+        String prefix = type.getName().replace('.', '/') + "$";
+        return PLAN.sitesByClass().keySet().stream().anyMatch(name -> name.startsWith(prefix));
+    }
+}

@@ -1,0 +1,92 @@
+package io.spongepool.spark;
+
+import io.spongepool.agent.RedirectedFile;
+import io.spongepool.agent.SpillStore;
+import io.spongepool.agent.StreamHooks;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.TaskContext$;
+import org.apache.spark.io.NioBufferedFileInputStream;
+import org.apache.spark.shuffle.api.SingleSpillShuffleMapOutputWriter;
+import org.apache.spark.storage.DiskBlockManager;
+import org.apache.spark.storage.TempLocalBlockId;
+import org.apache.spark.storage.TempShuffleBlockId;
+import scala.Tuple2;
+
+/** Called by the classes that {@link SparkAgent} rewrites. It uses only methods that Spark 3.5 and 4 share. */
+public final class SparkHooks {
+    /** Keyed by context and not by thread, because a task's helper threads spill under the same context. */
+    private static final Map<TaskContext, SpillStore> STORES = new ConcurrentHashMap<>();
+    /** Task code can replace Spark's own thread-local context before the task ends. */
+    private static final ThreadLocal<TaskContext> RUNNING_TASK = new ThreadLocal<>();
+
+    private SparkHooks() {}
+
+    public static void beginTask(TaskContext$ contexts, TaskContext context) {
+        contexts.setTaskContext(context);
+        String taskName = SparkEnv.get().conf().get("spark.app.id", "spark") + " stage " + context.stageId() + "."
+                + context.stageAttemptNumber() + " partition " + context.partitionId() + " TID "
+                + context.taskAttemptId();
+        RUNNING_TASK.set(context);
+        STORES.put(context, new SpillStore(SparkAgent.getSocket(), taskName));
+    }
+
+    /** Runs after all completion listeners, which may still read spills, whether the task succeeded or not. */
+    public static void endTask(TaskContext$ contexts) {
+        contexts.unset();
+        TaskContext context = RUNNING_TASK.get();
+        RUNNING_TASK.remove();
+        SpillStore store = context == null ? null : STORES.remove(context);
+        if (store != null) {
+            store.close();
+        }
+    }
+
+    public static Tuple2<TempLocalBlockId, File> createLocalBlock(DiskBlockManager manager) {
+        return redirectBlock(manager.createTempLocalBlock());
+    }
+
+    public static Tuple2<TempShuffleBlockId, File> createShuffleBlock(DiskBlockManager manager) {
+        return redirectBlock(manager.createTempShuffleBlock());
+    }
+
+    /** A final file is not a spill: Spark renames it to the map output, which must outlive the task. */
+    public static Tuple2<TempShuffleBlockId, File> createShuffleBlock(DiskBlockManager manager, boolean isFinalFile) {
+        return isFinalFile ? manager.createTempShuffleBlock() : createShuffleBlock(manager);
+    }
+
+    public static InputStream openBufferedInputStream(File file, int bufferBytes) throws IOException {
+        return file instanceof RedirectedFile
+                ? StreamHooks.openInputStream(file)
+                : new NioBufferedFileInputStream(file, bufferBytes);
+    }
+
+    /** Spark also renames a map task's only spill if no record follows it, so that spill is copied to disk first. */
+    public static void transferSingleSpill(
+            SingleSpillShuffleMapOutputWriter writer, File file, long[] partitionLengths, long[] checksums)
+            throws IOException {
+        File localFile = new File(file.getPath());
+        if (file instanceof RedirectedFile) {
+            try (InputStream input = StreamHooks.openInputStream(file);
+                    OutputStream output = new FileOutputStream(localFile)) {
+                input.transferTo(output);
+            }
+        }
+        writer.transferMapSpillFile(localFile, partitionLengths, checksums);
+    }
+
+    private static <T> Tuple2<T, File> redirectBlock(Tuple2<T, File> block) {
+        TaskContext context = TaskContext.get();
+        SpillStore store = context == null ? null : STORES.get(context);
+        return store == null
+                ? block
+                : new Tuple2<>(block._1(), store.createFile(block._2()).orElse(block._2()));
+    }
+}

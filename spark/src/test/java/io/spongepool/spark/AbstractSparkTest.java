@@ -1,0 +1,118 @@
+package io.spongepool.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.agent.AbstractAgentTest;
+import io.spongepool.agent.JobProcess;
+import io.spongepool.agent.Payloads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.spark.launcher.JavaModuleOptions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs jobs on a standalone Spark cluster whose executor is a separate process with the agent. */
+abstract class AbstractSparkTest extends AbstractAgentTest {
+    private static final String SPILL_THRESHOLD = "shuffle.spill.numElementsForceSpillThreshold=";
+    private static final List<String> COMMON_SETTINGS = List.of(
+            "master=local-cluster[1,2,1024]",
+            "ui.enabled=false",
+            "master.rest.enabled=false",
+            "sql.adaptive.enabled=false",
+            "sql.shuffle.partitions=3",
+            "shuffle.sort.bypassMergeThreshold=0",
+            "sql.windowExec.buffer.spill.threshold=20000",
+            "sql.sortMergeJoinExec.buffer.in.memory.threshold=100",
+            "sql.sortMergeJoinExec.buffer.spill.threshold=20000",
+            SPILL_THRESHOLD + 25_000);
+
+    private final Path classPathFile;
+    private final String scalaVersion;
+
+    AbstractSparkTest(String classPathFile, String scalaVersion) {
+        this.classPathFile = Path.of(classPathFile);
+        this.scalaVersion = scalaVersion;
+    }
+
+    static Stream<List<String>> listSettings() {
+        return Stream.of(
+                // RDD spills of 20,000 records end exactly at a batch boundary. Shuffle spills merge by transferTo.
+                List.of(SPILL_THRESHOLD + 19_999, "shuffle.sync=true"),
+                // Shuffle spills merge through streams.
+                List.of(
+                        "io.encryption.enabled=true",
+                        "io.compression.codec=zstd",
+                        "serializer=org.apache.spark.serializer.KryoSerializer"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSettings")
+    void matchesStockResultsAndAccountsForEveryByte(List<String> settings) throws IOException {
+        try (JobProcess stock = startJob("operators", List.of(), settings);
+                JobProcess job = startJob("operators", getAgentOptions(), settings)) {
+            stock.releaseBarrier();
+            job.waitForBarrier();
+            // The executor is still running, so its tasks have ended their own sessions.
+            assertClusterIsEmpty();
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).isEqualTo(stock.waitForResults());
+            assertThat(job.findLogLines("Spongepool is")).isEmpty();
+            assertThat(readSpilledBytes(job))
+                    .isPositive()
+                    .isEqualTo(verifyStoredBytes(job))
+                    .isEqualTo(readSpilledBytes(stock));
+        }
+    }
+
+    @Override
+    protected JobProcess startBarrierJob(List<String> jvmOptions) throws IOException {
+        return startJob("barrier", jvmOptions, List.of());
+    }
+
+    @Override
+    protected List<String> computeBarrierJobResults() {
+        return List.of(Long.toString(Payloads.computeDescendingDigest(SparkJobs.BARRIER_JOB_ROWS)));
+    }
+
+    @Override
+    protected String getLocalSpillPrefix() {
+        return "temp_local_";
+    }
+
+    @Override
+    protected void assertOutcomeOfFailedAttempt(JobProcess job) throws IOException {
+        assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+        assertThat(job.findLogLines("Lost task 0.0")).anyMatch(line -> line.contains("Spongepool could not read"));
+    }
+
+    private static long readSpilledBytes(JobProcess job) throws IOException {
+        return Long.parseLong(job.readValues("diskBytesSpilled ").get(0));
+    }
+
+    private JobProcess startJob(String name, List<String> executorOptions, List<String> settings) throws IOException {
+        Path home = createJobDirectory();
+        Path jars = Files.createDirectory(home.resolve("jars"));
+        for (String jar : Files.readString(classPathFile).split(":", -1)) {
+            Files.createSymbolicLink(jars.resolve(Path.of(jar).getFileName()), Path.of(jar));
+        }
+        String commonOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Djava.io.tmpdir=" + home;
+        List<String> arguments = new ArrayList<>(
+                List.of((commonOptions + " " + JavaModuleOptions.defaultModuleOptions()).split(" ", -1)));
+        Stream.concat(COMMON_SETTINGS.stream(), settings.stream())
+                .forEach(setting -> arguments.add("-Dspark." + setting));
+        arguments.add("-Dspark.executor.extraJavaOptions=" + commonOptions + " " + String.join(" ", executorOptions));
+        arguments.add("-Dspark.executor.extraClassPath=" + getJobClassPath());
+        arguments.addAll(List.of("-Xmx1g", "-cp", jars + "/*:" + getJobClassPath()));
+        arguments.addAll(List.of(SparkJobs.class.getName(), name, home.toString()));
+        ProcessBuilder builder = new ProcessBuilder(arguments);
+        builder.environment().put("SPARK_HOME", home.toString());
+        builder.environment().put("SPARK_SCALA_VERSION", scalaVersion);
+        builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
+        return new JobProcess(home, builder);
+    }
+}

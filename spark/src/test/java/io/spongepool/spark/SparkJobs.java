@@ -1,0 +1,142 @@
+package io.spongepool.spark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.spark.sql.functions.col;
+
+import io.spongepool.agent.JobBarrier;
+import io.spongepool.agent.Payloads;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.StreamSupport;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDDLike;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import scala.Tuple2;
+
+/** The driver of the tests and the benchmark. It runs on Spark 3.5 and 4. */
+public final class SparkJobs {
+    static final int BARRIER_JOB_ROWS = 100_000;
+
+    private SparkJobs() {}
+
+    /** Arguments: {@code operators|barrier BARRIER_DIRECTORY} or {@code sort|shuffle-and-sort ROW_COUNT SEED}. */
+    public static void main(String[] arguments) throws IOException {
+        SparkSession spark = SparkSession.builder().appName(arguments[0]).getOrCreate();
+        AtomicLong spilledBytes = new AtomicLong();
+        spark.sparkContext().addSparkListener(new SparkListener() {
+            @Override
+            public void onTaskEnd(SparkListenerTaskEnd event) {
+                if (event.taskMetrics() != null) {
+                    spilledBytes.addAndGet(event.taskMetrics().diskBytesSpilled());
+                }
+            }
+        });
+        spark.udf().register("payload", (UDF1<Long, byte[]>) Payloads::generatePayload, DataTypes.BinaryType);
+        String result;
+        try {
+            result = switch (arguments[0]) {
+                case "operators" -> {
+                    String digests = runSqlOperators(spark) + " " + runRddOperators(spark);
+                    JobBarrier.awaitRelease(arguments[1]);
+                    yield digests;
+                }
+                case "barrier" -> runBarrierJob(spark, arguments[1]);
+                case "sort", "shuffle-and-sort" ->
+                    runSkewedSort(
+                            spark,
+                            !arguments[0].equals("sort"),
+                            Long.parseLong(arguments[1]),
+                            Long.parseLong(arguments[2]));
+                default -> throw new IllegalArgumentException("Unknown job " + arguments[0]);
+            };
+        } finally {
+            spark.stop();
+        }
+        System.out.println("diskBytesSpilled " + spilledBytes);
+        System.out.println("RESULT " + result);
+    }
+
+    private static List<Long> runSqlOperators(SparkSession spark) {
+        spark.range(0, 120_000, 1, 2)
+                .selectExpr("id", "if(id % 5 = 0, id % 97, 0) AS store", "md5(string(id)) AS item")
+                .createOrReplaceTempView("sales");
+        List<String> queries = List.of(
+                "SELECT * FROM sales DISTRIBUTE BY store SORT BY item",
+                "SELECT id, count(*) OVER (PARTITION BY store ORDER BY item) FROM sales",
+                "SELECT /*+ MERGE(s) */ item FROM range(3) r JOIN sales s ON r.id = s.store SORT BY item",
+                "SELECT id % 50000 AS customer, max(item) FROM sales GROUP BY customer SORT BY customer");
+        return queries.stream()
+                .map(query -> computeDigest(spark.sql(query).javaRDD()))
+                .toList();
+    }
+
+    private static List<Long> runRddOperators(SparkSession spark) {
+        JavaPairRDD<Long, Long> pairs =
+                spark.range(0, 120_000, 1, 2).javaRDD().mapToPair(id -> new Tuple2<>(id * 7919 % 100_003, id));
+        return List.of(
+                computeDigest(pairs.reduceByKey(Long::sum, 2).sortByKey(true, 1)),
+                computeDigest(pairs.groupByKey(2)
+                        .mapValues(values -> StreamSupport.stream(values.spliterator(), false)
+                                .sorted()
+                                .toList()
+                                .toString())
+                        .sortByKey(true, 1)));
+    }
+
+    private static <T> long computeDigest(JavaRDDLike<T, ?> rows) {
+        return rows.mapPartitions((Iterator<T> partition) -> {
+                    long digest = 0;
+                    while (partition.hasNext()) {
+                        digest = Payloads.updateDigest(
+                                digest, partition.next().toString().getBytes(UTF_8));
+                    }
+                    return List.of(digest).iterator();
+                })
+                .reduce(Long::sum);
+    }
+
+    private static String runBarrierJob(SparkSession spark, String barrierDirectory) {
+        return computePayloadDigest(
+                spark.range(0, BARRIER_JOB_ROWS, 1, 1)
+                        .selectExpr("payload(id)", "id")
+                        .sortWithinPartitions(col("id").desc()),
+                barrierDirectory);
+    }
+
+    /** Sorts each store's sales by time. One store has 90% of them. */
+    private static String runSkewedSort(SparkSession spark, boolean shufflePayloads, long rowCount, long seed) {
+        Dataset<Row> sales = spark.range(seed, seed + rowCount, 1, 4)
+                .selectExpr("id", "if(id % 10 = 0, id % 997, 0) AS store", "xxhash64(id) AS sale_time");
+        String[] columns = {"payload(id)", "store", "sale_time"};
+        Dataset<Row> partitioned = shufflePayloads
+                ? sales.selectExpr(columns).repartition(16, col("store"))
+                : sales.repartition(16, col("store")).selectExpr(columns);
+        return computePayloadDigest(partitioned.sortWithinPartitions("sale_time"), null);
+    }
+
+    private static String computePayloadDigest(Dataset<Row> rows, String barrierDirectory) {
+        return rows.javaRDD()
+                .mapPartitions(partition -> {
+                    // hasNext() runs the sort.
+                    if (partition.hasNext() && barrierDirectory != null) {
+                        JobBarrier.awaitRelease(barrierDirectory);
+                    }
+                    long digest = 0;
+                    while (partition.hasNext()) {
+                        digest = Payloads.updateDigest(
+                                digest, (byte[]) partition.next().get(0));
+                    }
+                    return List.of(digest).iterator();
+                })
+                .reduce(Long::sum)
+                .toString();
+    }
+}
