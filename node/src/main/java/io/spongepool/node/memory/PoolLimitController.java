@@ -99,7 +99,8 @@ public final class PoolLimitController implements AutoCloseable {
         // The stores change during the read, and the smaller size never overstates the limit.
         long earlierResidentBytes = residentBytes.getAsLong();
         List<MemoryDomain> domains = systemMemory.readDomains();
-        long storeBytes = Math.min(earlierResidentBytes, residentBytes.getAsLong());
+        // Swapping the pool out raises the available memory, which would otherwise hide the pressure.
+        long storeBytes = Math.min(earlierResidentBytes, residentBytes.getAsLong()) - systemMemory.readSwappedBytes();
         long limitBytes;
         synchronized (policy) {
             limitBytes = policy.updateLimit(domains, storeBytes, System.nanoTime());

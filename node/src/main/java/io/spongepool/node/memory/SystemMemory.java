@@ -27,12 +27,12 @@ final class SystemMemory {
 
     private record Cgroup(Path directory, Layout layout) {}
 
-    private final Path memoryInfoFile;
+    private final Path procDirectory;
     private final List<Cgroup> cgroups = new ArrayList<>();
 
     /** {@code procDirectory} is the mount point of procfs. */
     SystemMemory(Path procDirectory) throws IOException {
-        memoryInfoFile = procDirectory.resolve("meminfo");
+        this.procDirectory = procDirectory;
         // ISO 8859-1 accepts unrelated mount points whose names are not valid UTF-8.
         List<String> mounts = Files.readAllLines(procDirectory.resolve("self/mountinfo"), StandardCharsets.ISO_8859_1);
         for (String membership : Files.readAllLines(procDirectory.resolve("self/cgroup"))) {
@@ -45,7 +45,7 @@ final class SystemMemory {
 
     /** Returns the machine and each cgroup that has a limit now. */
     List<MemoryDomain> readDomains() throws IOException {
-        List<String> memoryInfo = Files.readAllLines(memoryInfoFile);
+        List<String> memoryInfo = Files.readAllLines(procDirectory.resolve("meminfo"));
         List<MemoryDomain> domains = new ArrayList<>();
         domains.add(new MemoryDomain(
                 1024 * sumValues(memoryInfo, List.of("MemTotal:")),
@@ -70,6 +70,11 @@ final class SystemMemory {
             }
         }
         return domains;
+    }
+
+    /** Returns this process's anonymous memory that is in swap. */
+    long readSwappedBytes() throws IOException {
+        return 1024 * sumValues(Files.readAllLines(procDirectory.resolve("self/status")), List.of("VmSwap:"));
     }
 
     private void addHierarchy(Path cgroupPath, boolean version2, List<String> mounts) {
@@ -108,7 +113,7 @@ final class SystemMemory {
     private static long sumValues(List<String> lines, List<String> keys) {
         long sum = 0;
         for (String line : lines) {
-            int keyLength = line.indexOf(' ');
+            int keyLength = line.replace('\t', ' ').indexOf(' ');
             if (keyLength > 0 && keys.contains(line.substring(0, keyLength))) {
                 sum += Long.parseLong(
                         line.substring(keyLength).replace("kB", "").strip());

@@ -55,6 +55,15 @@ class SystemMemoryTest {
     }
 
     @Test
+    void readsSwappedMemory() throws IOException {
+        writeFile("proc/self/cgroup", "0::/");
+        writeFile("proc/self/mountinfo", "30 1 0:26 / /proc rw - proc proc rw");
+        writeFile("proc/self/status", "Name:\tjava\nVmSwap:\t12345678 kB");
+
+        assertThat(new SystemMemory(root.resolve("proc")).readSwappedBytes()).isEqualTo(12345678L * 1024);
+    }
+
+    @Test
     void readsThisMachine() throws IOException {
         MemoryDomain machine = new SystemMemory(Path.of("/proc")).readDomains().get(0);
 

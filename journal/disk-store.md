@@ -1,0 +1,53 @@
+# The disk store: append-only segments, and a measured write rate
+
+## Layout
+
+At the peak the disks are a main path, and on hard disks only sequential writes reach the device's rate. Reusing freed
+slots, as the memory store does, would scatter writes. So a directory appends to one 256 MiB file at a time, frees
+become holes, and an empty file is unlinked. Slot reuse was rejected on that reasoning and not measured: the test
+machine has no disk with seek cost.
+
+- A write gets its directory and offset only when a disk can start it. That one rule balances unequal disks, lets urgent
+  writes overtake, and makes queued small chunks adjacent, so that one `pwritev` takes them.
+- The address includes the length in blocks, so a 600 KiB chunk leaves no gap up to its 1 MiB slot size.
+- A file is opened for each operation. No descriptor cache is needed, and a vanished directory fails at once.
+
+`StorageBenchmark disk DIRECTORY MIB CHUNK_KIB` (node's test sources) on the unthrottled ext4 disk of a shared 32-core
+VM, in MiB/s:
+
+| Chunks | Write | Read, 16 in flight | `dd bs=8M oflag=direct`, alternating |
+|---|---|---|---|
+| 1 MiB, 0.24 to 0.33 CPU s/GiB written | 2,257; 2,052; 3,521 | 3,237; 1,956; 2,545 | 1,604; 2,267; 1,756 |
+| 16 KiB | 1,740 | 519 | |
+| 4 KiB | 549 | 143 | |
+
+Reads are not coalesced, so the gap between the two columns for small chunks, 3 to 4x, suggests what coalescing gains.
+
+## Write rate
+
+The rate bounds lending, so too high a value breaks the reclaim deadline. A blkio throttle allows a burst of one 100 ms
+slice, which a short probe would take for the rate. The probe drops its first 150 ms and measures the next 700.
+
+On an ext4 loop device, in MiB/s:
+
+| Condition | Probe | After 2.5 s of saturation | Achieved | Contended |
+|---|---|---|---|---|
+| Throttle of 15, three runs | 15.1 each | 14.7 each | 15 | no, also under own writes and reads |
+| Throttle of 150, three runs | 150.0 each | 149.7 to 150.3 | 148 to 153 | no |
+| 150, another job reads | 150.1 | 149.5 | 153 | yes |
+| 150, another job writes | 72.9 | 84.2 | 86 | yes |
+| The VM's disk | 1,794 to 1,996 | | 2,052 to 3,521 | no |
+
+The probe has one write in flight, so it underestimates a deep device until saturated periods correct it. That is the
+safe direction.
+
+The first version smoothed samples arithmetically. By calculation, a disk that slows from 2,000 to 15 MiB/s would then
+be overstated 27x after four samples; with the geometric mean it is 2.7x. A harmonic mean falls faster still, but one
+stall at 1% of the rate would cut the estimate to 5%, against 40%.
+
+## Contention
+
+Latency cannot tell another job from the node's own queue, and says nothing while the node is idle, which is when it
+must decide whether to start writing. The device's counters less the node's bytes work in both cases. Busy time alone
+misses throttled devices, where requests wait before they are counted; bytes alone miss a job that seeks. The detector
+takes the larger share.
