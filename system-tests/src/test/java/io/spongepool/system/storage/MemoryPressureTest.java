@@ -21,7 +21,8 @@ import io.spongepool.node.cluster.LocalNode;
 
 /**
  * A process grows in the memory cgroup of a lender with the default headroom, until it has taken all that was lent.
- * The properties {@code cgroup.mib} and {@code growth.mib-per-second} repeat the measurements of docs/memory.md.
+ * The properties {@code cgroup.mib}, {@code growth.mib-per-second} and {@code memory.headroom} repeat the
+ * measurements of docs/memory.md.
  */
 @Timeout(300)
 class MemoryPressureTest {
@@ -47,7 +48,7 @@ class MemoryPressureTest {
                 .setting("disk.write-rate", "150 MiB/s")
                 .setting("placement.strict-tier-order", "true")
                 .setting(0, "memory.size", "0")
-                .setting(LENDER_INDEX, "staging.size", System.getProperty("staging.size", "128m"))
+                .setting(LENDER_INDEX, "memory.headroom", System.getProperty("memory.headroom", "auto"))
                 .commandPrefix(LENDER_INDEX, cgroup.getCommandPrefix())
                 .start();
         lender = cluster.getNode(LENDER_INDEX);
