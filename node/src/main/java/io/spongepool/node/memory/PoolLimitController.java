@@ -1,5 +1,6 @@
 package io.spongepool.node.memory;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.spongepool.core.api.AdminService;
 import io.spongepool.core.port.MemoryStore;
 import java.io.IOException;
@@ -18,8 +19,10 @@ public final class PoolLimitController implements AutoCloseable {
     private static final Path PROC_DIRECTORY = Path.of("/proc");
     private static final long ACTIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Applies while the stores are empty, so that there is nothing to give back. */
-    private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Empty stores have nothing to give back. They are polled often, but memory, which costs more to read, is not. */
+    private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long IDLE_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A running process can be moved to another cgroup. */
     private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -29,6 +32,7 @@ public final class PoolLimitController implements AutoCloseable {
     private final LongSupplier residentBytes;
     private final Executor core;
     private final Thread thread = new Thread(this::runSamplingLoop, "pool-limit");
+    private final AtomicBoolean reservationAdded = new AtomicBoolean();
     private SystemMemory systemMemory = new SystemMemory(PROC_DIRECTORY);
     private long discoveryNanos = System.nanoTime();
     private long publishedLimitBytes = -1;
@@ -59,6 +63,7 @@ public final class PoolLimitController implements AutoCloseable {
         synchronized (policy) {
             policy.addReservation(containerId, bytes, System.nanoTime());
         }
+        reservationAdded.set(true);
         LockSupport.unpark(thread);
     }
 
@@ -87,8 +92,18 @@ public final class PoolLimitController implements AutoCloseable {
                 }
                 failing = true;
             }
-            LockSupport.parkNanos(residentBytes.getAsLong() > 0 ? ACTIVE_INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
+            waitForNextSample();
         }
+    }
+
+    private void waitForNextSample() {
+        long startNanos = System.nanoTime();
+        do {
+            LockSupport.parkNanos(residentBytes.getAsLong() > 0 ? ACTIVE_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS);
+        } while (!closed
+                && !reservationAdded.getAndSet(false)
+                && residentBytes.getAsLong() == 0
+                && System.nanoTime() - startNanos < IDLE_SAMPLE_INTERVAL_NANOS);
     }
 
     private void updateLimit() throws IOException {

@@ -25,7 +25,7 @@ final class DiskVolume {
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskVolume.class);
     private static final int READ_DEPTH = 8;
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FULL_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FAILED_RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration SEGMENT_IDLE_TIME = Duration.ofSeconds(1);

@@ -1,5 +1,10 @@
 package io.spongepool.node.metadata;
 
+import java.io.InputStream;
+import java.util.stream.IntStream;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.message.NodeInfo;
+import java.util.Random;
 import static io.spongepool.node.metadata.SampleRecords.ALL_TYPES;
 import static io.spongepool.node.metadata.SampleRecords.createCopyStored;
 import static io.spongepool.node.metadata.SampleRecords.readLog;
@@ -197,6 +202,44 @@ class MappedMetadataLogTest {
             assertThat(log.needsCompaction()).isFalse();
             assertThat(TestMount.measureDiskUsage(directory)).isLessThan(2 << 20);
         }
+    }
+
+    @Test
+    void storesMetadataOfOneTerabyteInUnder20Mib() throws IOException {
+        List<NodeInfo> nodes = IntStream.range(0, 1000)
+                .mapToObj(index -> new NodeInfo("worker-" + index + ".example:7411", "worker-" + index, "/rack-" + index / 40))
+                .toList();
+        List<LogRecord> stripes = new ArrayList<>();
+        Random random = new Random(1);
+        for (int firstChunk = 0; firstChunk < 1_100_000; firstChunk += 9) {
+            List<LogRecord.ChunkState> members = IntStream.range(firstChunk, firstChunk + 9)
+                    .mapToObj(chunk -> new LogRecord.ChunkState(
+                            chunk % 900, 1 << 20, random.nextInt(), new Location.Remote(nodes.get(random.nextInt(1000)), (1L << 40) + chunk, true, false)))
+                    .toList();
+            stripes.add(new LogRecord.StripeCommitted(1, firstChunk / 900, members));
+        }
+
+        try (MappedMetadataLog log = openLog(directory)) {
+            printDuration("append", () -> stripes.stream().filter(stripe -> log.canGrow()).forEach(log::append));
+            printDuration("first compaction", () -> log.compact(stripes::forEach));
+            printDuration("second compaction", () -> log.compact(stripes::forEach));
+            printDuration("third compaction", () -> log.compact(stripes::forEach));
+        }
+        List<LogRecord> replayed = new ArrayList<>();
+        try (MappedMetadataLog log = MappedMetadataLog.open(directory);
+                InputStream file = Files.newInputStream(directory.resolve("metadata-0"))) {
+            printDuration("replay", () -> log.replay(replayed::add));
+            int length = ByteBuffer.wrap(file.readNBytes(LogFile.HEADER_BYTES)).getInt(LogFile.COMMIT_OFFSET);
+            System.out.println("snapshot: " + length + " bytes");
+            assertThat(length).isBetween(1 << 20, 20 << 20);
+        }
+        assertThat(replayed.equals(stripes)).isTrue();
+    }
+
+    private static void printDuration(String name, Runnable task) {
+        long startNanos = System.nanoTime();
+        task.run();
+        System.out.println(name + ": " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + " ms");
     }
 
     /** Appends as the core does, up to {@code endSequence} or until the log cannot grow. Returns the next sequence. */

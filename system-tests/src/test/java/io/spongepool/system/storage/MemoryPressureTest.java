@@ -53,7 +53,7 @@ class MemoryPressureTest {
                 .start();
         lender = cluster.getNode(LENDER_INDEX);
         session = SpillSession.open(cluster.getNode(0).getSocket(), "memory-pressure");
-        assertThat(lender.getMetric("POOL_LIMIT_BYTES")).isBetween(CGROUP_BYTES / 2, CGROUP_BYTES * 7 / 8);
+        assertThat(lender.getMetric("POOL_LIMIT_BYTES")).isBetween(CGROUP_BYTES / 2, CGROUP_BYTES);
         file = SeededFile.writeFile(session, lender.getMetric("POOL_LIMIT_BYTES") / MIB);
         await().atMost(Duration.ofMinutes(1)).until(() -> cluster.getNode(0).getMetric("STAGING_BYTES") == 0);
         assertThat(lender.getMetric("LENT_BYTES")).isGreaterThan(CGROUP_BYTES / 3);

@@ -1,0 +1,36 @@
+# The metadata log: one commit word, two preallocated files
+
+## Telling a torn tail from corruption
+
+With a checksum on each record, a damaged last record looks like a torn append, and ignoring it drops acknowledged data
+silently. The log is on tmpfs and only has to survive the process, so a store to the mapping is durable and an aligned
+8-byte store is atomic. One word in the header holds the committed length and the running CRC32C. Anything beyond it is
+torn, anything wrong within it is corrupt, and records need no framing. The per-record design was not built.
+
+## Freeing must not need space
+
+One core task may free every held copy, and compaction needs a second copy of the live state. Both are bounded by the
+log's length, so live state grows only while both files are preallocated to twice that length. Tracking the exact
+snapshot size would save memory but duplicate the core's state in the log.
+
+The price: with compaction at 1.5 times the snapshot, the files take up to six times the snapshot, about 120 MiB for 1 TB.
+
+Closing a 1 TB session appends two bytes, which would never trigger a compaction and would leave those 120 MiB in place.
+So the log counts bytes per session, and compacts once more than half is known garbage.
+
+## Measurements
+
+A shared 32-core AMD EPYC VM at a load of 15 to 25. `MappedMetadataLogTest`, 1.1 million remote chunks on 1,000 holders,
+three runs in fresh JVMs:
+
+| | |
+|---|---|
+| Snapshot | 20.2 MB, 18 bytes a chunk. Without interning, these holders' names would add about 44 bytes a chunk |
+| Append all, with growth | 330; 269; 283 ms |
+| First compaction | 189; 139; 178 ms |
+| Third compaction | 105; 71; 76 ms |
+| Decode | 124; 79; 80 ms |
+
+SCALE
+
+Jazzer ran 2.0 million inputs through the decoder and 0.5 million whole files without a finding.
