@@ -1,6 +1,5 @@
 package io.spongepool.node.memory;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.spongepool.core.api.AdminService;
 import io.spongepool.core.port.MemoryStore;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;

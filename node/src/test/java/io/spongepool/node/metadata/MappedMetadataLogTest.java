@@ -1,21 +1,19 @@
 package io.spongepool.node.metadata;
 
-import java.io.InputStream;
-import java.util.stream.IntStream;
-import io.spongepool.core.log.Location;
-import io.spongepool.core.message.NodeInfo;
-import java.util.Random;
 import static io.spongepool.node.metadata.SampleRecords.ALL_TYPES;
 import static io.spongepool.node.metadata.SampleRecords.createCopyStored;
 import static io.spongepool.node.metadata.SampleRecords.readLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.node.os.TestMount;
 import io.spongepool.node.os.TestProcesses;
 import io.spongepool.node.os.TmpfsDirectoryFactory;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +22,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -207,20 +207,26 @@ class MappedMetadataLogTest {
     @Test
     void storesMetadataOfOneTerabyteInUnder20Mib() throws IOException {
         List<NodeInfo> nodes = IntStream.range(0, 1000)
-                .mapToObj(index -> new NodeInfo("worker-" + index + ".example:7411", "worker-" + index, "/rack-" + index / 40))
+                .mapToObj(index ->
+                        new NodeInfo("worker-" + index + ".example:7411", "worker-" + index, "/rack-" + index / 40))
                 .toList();
         List<LogRecord> stripes = new ArrayList<>();
         Random random = new Random(1);
         for (int firstChunk = 0; firstChunk < 1_100_000; firstChunk += 9) {
             List<LogRecord.ChunkState> members = IntStream.range(firstChunk, firstChunk + 9)
                     .mapToObj(chunk -> new LogRecord.ChunkState(
-                            chunk % 900, 1 << 20, random.nextInt(), new Location.Remote(nodes.get(random.nextInt(1000)), (1L << 40) + chunk, true, false)))
+                            chunk % 900,
+                            1 << 20,
+                            random.nextInt(),
+                            new Location.Remote(nodes.get(random.nextInt(1000)), (1L << 40) + chunk, true, false)))
                     .toList();
             stripes.add(new LogRecord.StripeCommitted(1, firstChunk / 900, members));
         }
 
         try (MappedMetadataLog log = openLog(directory)) {
-            printDuration("append", () -> stripes.stream().filter(stripe -> log.canGrow()).forEach(log::append));
+            printDuration(
+                    "append",
+                    () -> stripes.stream().filter(stripe -> log.canGrow()).forEach(log::append));
             printDuration("first compaction", () -> log.compact(stripes::forEach));
             printDuration("second compaction", () -> log.compact(stripes::forEach));
             printDuration("third compaction", () -> log.compact(stripes::forEach));

@@ -1,14 +1,15 @@
-package io.spongepool.system.storage;
+package io.spongepool.systemtests.storage;
 
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A cgroup v1 memory limit without swap, nested in this process's cgroup. */
 final class MemoryCgroup implements AutoCloseable {
@@ -27,7 +28,11 @@ final class MemoryCgroup implements AutoCloseable {
 
     /** Returns a command that joins the cgroup and executes its arguments. */
     List<String> getCommandPrefix() {
-        return List.of("sh", "-c", "echo $$ > \"$0\" && exec \"$@\"", directory.resolve("cgroup.procs").toString());
+        return List.of(
+                "sh",
+                "-c",
+                "echo $$ > \"$0\" && exec \"$@\"",
+                directory.resolve("cgroup.procs").toString());
     }
 
     boolean hasOomKill() throws IOException {

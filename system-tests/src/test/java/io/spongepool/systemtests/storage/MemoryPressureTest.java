@@ -1,23 +1,24 @@
-package io.spongepool.system.storage;
+package io.spongepool.systemtests.storage;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import static io.spongepool.systemtests.storage.SeededFile.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static io.spongepool.system.storage.SeededFile.MIB;
+
 import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A process grows in the memory cgroup of a lender with the default headroom, until it has taken all that was lent.
@@ -93,7 +94,7 @@ class MemoryPressureTest {
         file.verifyContents();
     }
 
-    private void runGrowingProcess(long totalMib,long mibPerSecond) throws IOException {
+    private void runGrowingProcess(long totalMib, long mibPerSecond) throws IOException {
         List<String> command = new ArrayList<>(cgroup.getCommandPrefix());
         command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -106,7 +107,10 @@ class MemoryPressureTest {
                 Long.toString(mibPerSecond)));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-        System.out.printf("Grew by %d MiB at %d MiB/s: %s, OOM kill: %b%n", totalMib, mibPerSecond, output, cgroup.hasOomKill());
-        assertThat(process.onExit().join().exitValue()).as("exit status of the growing process").isZero();
+        System.out.printf(
+                "Grew by %d MiB at %d MiB/s: %s, OOM kill: %b%n", totalMib, mibPerSecond, output, cgroup.hasOomKill());
+        assertThat(process.onExit().join().exitValue())
+                .as("exit status of the growing process")
+                .isZero();
     }
 }

@@ -1,11 +1,11 @@
-package io.spongepool.system.storage;
+package io.spongepool.systemtests.storage;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Touches {@code arguments[0]} MiB at {@code arguments[1]} MiB/s, and prints how far it fell behind at most. */
 final class GrowingProcess {

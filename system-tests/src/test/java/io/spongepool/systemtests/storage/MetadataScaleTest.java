@@ -1,21 +1,22 @@
-package io.spongepool.system.storage;
+package io.spongepool.systemtests.storage;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import static io.spongepool.systemtests.storage.SeededFile.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static io.spongepool.system.storage.SeededFile.MIB;
+
 import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An owner with the metadata of 1 TB: 4,000 MiB in 4 KiB chunks are 1.15 million chunks, parity included. */
 @Tag("long")
@@ -65,13 +66,17 @@ class MetadataScaleTest {
     }
 
     private static long getLogFileBytes(LocalNode node) throws IOException {
-        return Files.size(node.getMemoryDirectory().resolve("metadata-0")) + Files.size(node.getMemoryDirectory().resolve("metadata-1"));
+        return Files.size(node.getMemoryDirectory().resolve("metadata-0"))
+                + Files.size(node.getMemoryDirectory().resolve("metadata-1"));
     }
 
     private static long measureLiveHeapBytes(LocalNode node) throws IOException {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         List<String> histogram = new ProcessBuilder(jcmd, Long.toString(node.getProcessId()), "GC.class_histogram")
-                .start().inputReader().lines().toList();
+                .start()
+                .inputReader()
+                .lines()
+                .toList();
         histogram.stream().limit(12).forEach(System.out::println);
         String total = histogram.get(histogram.size() - 1);
         return Long.parseLong(total.substring(total.lastIndexOf(' ') + 1));
