@@ -37,4 +37,4 @@ Beyond the covered rate the kernel killed the node in 7 of 7 runs and never the 
 - Dirty page cache counts as available, as in `MemAvailable`. Otherwise a job that writes heavily would trigger
   evictions to the disk that it is already saturating.
 - Sampling an idle node every 500 ms cost 0.22% of a core, a fifth of the node's idle budget. Empty stores are now
-  sampled every 2 s: IDLECPU.
+  sampled every 2 s: 0.14%. Checking disks every second, not every 500 ms, went from 0.20% to 0.13%, timer included.

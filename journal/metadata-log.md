@@ -31,6 +31,16 @@ three runs in fresh JVMs:
 | Third compaction | 105; 71; 76 ms |
 | Decode | 124; 79; 80 ms |
 
-SCALE
+`MetadataScaleTest`, a real owner that has placed 1.15 million chunks of 4 KiB on ten lenders and is then killed:
+
+| Machine load | Live heap | Log files | Process start to ready |
+|---|---|---|---|
+| 16 | 198 MiB | 89 MiB | 3.3 s |
+| 44 | 200 MiB | 90 MiB | 2.9 s |
+| 200 | 202 MiB | 90 MiB | 7.2 s |
+
+Decoding is about 3% of the restart. The heap is 180 bytes a chunk, of which 68 are `TreeMap` entries and their boxed
+keys. Compaction runs on the core executor, so it pauses such an owner for at least 70 to 190 ms, once for every 10 MB
+appended. An incremental compaction was not tried.
 
 Jazzer ran 2.0 million inputs through the decoder and 0.5 million whole files without a finding.

@@ -4,6 +4,7 @@ import static io.spongepool.systemtests.storage.SeededFile.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.spongepool.client.AdminClient;
 import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
@@ -91,6 +92,18 @@ class MemoryPressureTest {
 
         assertThat(cgroup.hasOomKill()).isTrue();
         await().atMost(Duration.ofMinutes(1)).until(() -> !lender.isRunning());
+        file.verifyContents();
+    }
+
+    @Test
+    void lenderReturnsMemoryForStartingContainer() throws IOException {
+        long expectedLimitBytes = file.lengthMib() * MIB - CGROUP_BYTES * 3 / 8;
+        try (AdminClient admin = AdminClient.open(lender.getSocket())) {
+            admin.reserveMemory("container_1", CGROUP_BYTES / 2);
+        }
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> lender.getMetric("LENT_RESIDENT_BYTES") <= expectedLimitBytes);
         file.verifyContents();
     }
 
