@@ -68,3 +68,8 @@ of the store's recent growth, so a node with a few small files holds 2 MiB.
 Segments of one size class each would strand free slots when the mix of sizes changes, and could hold memory above the
 limit during a reclaim. Two buddy sets, resident and not, serve all sizes, and release at 4 KiB granularity.
 `MappedMemoryStoreTest` checks against the kernel's figures that a fragmented store shrinks to exactly its live slots.
+
+## When idle memory returns
+
+The first version waited 8 to 16 s. The history checker then saw a dead owner's memory return after 60.1 to 60.8 s,
+past the cleanup deadline, because that wait follows the 45 s lease. It is now 4 to 8 s.

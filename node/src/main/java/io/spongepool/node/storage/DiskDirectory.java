@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class DiskDirectory {
     private @Nullable DiskSegment activeSegment;
     private long lastAppendNanos;
     private long occupiedBytes;
+    private boolean releaseFailing;
     private volatile boolean direct = true;
 
     DiskDirectory(Path path, Map<Long, DiskSegment> segmentsById) {
@@ -131,43 +133,62 @@ final class DiskDirectory {
         }
     }
 
-    /** Punches the freed ranges and deletes the empty segments. Only one thread at a time may call it. */
+    /**
+     * Punches the freed ranges and deletes the empty segments. The next call retries what fails. Only one thread at a
+     * time may call it.
+     */
     void releaseFreedSpace() {
         List<DiskSegment> segments;
         synchronized (this) {
             segments = List.copyOf(segmentsWithFreedRanges);
         }
+        IOException failure = null;
         for (DiskSegment segment : segments) {
             try {
                 releaseSegmentSpace(segment);
             } catch (IOException e) {
-                LOG.warn("Cannot return the freed space of {}: {}", segment.path, e.toString());
+                failure = e;
             }
         }
+        if (failure != null && !releaseFailing) {
+            LOG.warn("Cannot return freed space in {}: {}", path, failure.toString());
+        }
+        releaseFailing = failure != null;
     }
 
     private void releaseSegmentSpace(DiskSegment segment) throws IOException {
-        Map<Integer, Integer> ranges;
+        NavigableMap<Integer, Integer> ranges;
         boolean empty;
         synchronized (this) {
             segmentsWithFreedRanges.remove(segment);
             ranges = segment.takeFreedRanges();
             empty = segment.liveBytes == 0 && !segment.equals(activeSegment);
         }
-        if (empty) {
-            try {
+        try {
+            if (empty) {
                 Files.deleteIfExists(segment.path);
-            } finally {
                 segmentsById.remove(segment.id);
                 addOccupiedBytes(segment, -segment.occupiedBytes);
+            } else if (!ranges.isEmpty()) {
+                punchHoles(segment, ranges);
             }
-        } else if (!ranges.isEmpty()) {
-            try (NativeFile file = NativeFile.open(segment.path)) {
-                for (Map.Entry<Integer, Integer> range : ranges.entrySet()) {
-                    int length = range.getValue() - range.getKey();
-                    file.punchHole(range.getKey(), length);
-                    addOccupiedBytes(segment, -length);
-                }
+        } catch (IOException e) {
+            synchronized (this) {
+                ranges.forEach(segment::addFreedRange);
+                segmentsWithFreedRanges.add(segment);
+            }
+            throw e;
+        }
+    }
+
+    /** Removes each range from {@code ranges} once it is a hole. */
+    private void punchHoles(DiskSegment segment, NavigableMap<Integer, Integer> ranges) throws IOException {
+        try (NativeFile file = NativeFile.open(segment.path)) {
+            while (!ranges.isEmpty()) {
+                int length = ranges.firstEntry().getValue() - ranges.firstKey();
+                file.punchHole(ranges.firstKey(), length);
+                addOccupiedBytes(segment, -length);
+                ranges.pollFirstEntry();
             }
         }
     }

@@ -65,13 +65,13 @@ final class DiskSegment {
         addFreedRange(appendOffset, allocatedOffset);
     }
 
-    Map<Integer, Integer> takeFreedRanges() {
-        Map<Integer, Integer> ranges = freedRanges;
+    NavigableMap<Integer, Integer> takeFreedRanges() {
+        NavigableMap<Integer, Integer> ranges = freedRanges;
         freedRanges = new TreeMap<>();
         return ranges;
     }
 
-    private void addFreedRange(int startOffset, int endOffset) {
+    void addFreedRange(int startOffset, int endOffset) {
         if (startOffset < endOffset) {
             Map.Entry<Integer, Integer> previous = freedRanges.floorEntry(startOffset);
             Integer nextEndOffset = freedRanges.remove(endOffset);

@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Slots in mapped memory. A read is a view that pins its slot, and may be released on any thread. */
 public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
-    /** Unused memory is released after one to two intervals. */
-    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(8);
+    /** Unused memory is released after one to two intervals. With a lease of 45 s, cleanup then takes under 60 s. */
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(4);
 
     private final SegmentTable segments;
     private final SlotAllocator allocator;

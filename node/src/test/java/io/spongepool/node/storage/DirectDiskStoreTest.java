@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -156,6 +157,25 @@ class DirectDiskStoreTest {
         driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
         assertThat(listSegments(failing)).hasSizeGreaterThan(segmentCount);
         driver.verifyChunks(store, earlier);
+    }
+
+    @Test
+    void returnsSpaceThatWasFreedDuringOutage() throws IOException {
+        Path directory = root.resolve("disk");
+        startStore(new DiskSettings(List.of(directory), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<Chunk> chunks = driver.writeChunks(store, 8, MIB);
+        Path moved = Files.move(directory, root.resolve("moved"));
+        Files.createFile(directory);
+
+        freeChunks(store, chunks.subList(1, 8));
+        assertThatThrownBy(() -> driver.writeChunk(store, MIB))
+                .hasMessageContainingAll("UNAVAILABLE", "1 of 1 have failed");
+        await().atMost(TIMEOUT).during(Duration.ofMillis(300)).until(() -> TestMount.measureDiskUsage(root) >= 8 * MIB);
+        Files.delete(directory);
+        Files.move(moved, directory);
+
+        await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(root) < 2 * MIB);
+        driver.verifyChunks(store, chunks.subList(0, 1));
     }
 
     @Test
