@@ -100,7 +100,7 @@ final class FaultInjector {
         nodes.forEach(node -> node.faultyUntilNanos = Math.min(node.faultyUntilNanos, queue.getNanos()));
     }
 
-    private void setFault(Fault fault, SimulatedNode node, boolean active) {
+    void setFault(Fault fault, SimulatedNode node, boolean active) {
         switch (fault) {
             case CRASH, CRASH_WITHIN_TASK, GRACEFUL_STOP, REBOOT, EMPTY_DISK, OLD_DISK -> {
                 node.poweredOff = active && fault == Fault.REBOOT;

@@ -38,7 +38,7 @@ public final class SimulatorMain {
             if (verbose) {
                 throw e;
             }
-            System.out.println("Seed " + seed + ": " + e.getMessage());
+            System.out.println("Seed " + seed + ": " + e);
             return false;
         }
     }

@@ -39,6 +39,10 @@ final class HeldCopy {
         return state == State.IN_MEMORY || state == State.EVICTING;
     }
 
+    boolean needsOwnerBacking() {
+        return ownerBacked && isInMemory();
+    }
+
     boolean isOnDisk() {
         return state == State.ON_DISK || state == State.UNVERIFIED;
     }

@@ -53,7 +53,8 @@ final class LeaseTable {
         Lease lease = renewLease(owner, renew.ownerId(), renew.leaseMillis());
         lease.horizon = Math.max(lease.horizon, renew.horizon());
         if (renew.start() > renew.horizon()
-                || SequenceDigest.compute(lease.copies, renew.start(), renew.horizon()) == renew.digest()) {
+                || SequenceDigest.compute(lease.copies, renew.start(), renew.horizon(), HeldCopy::needsOwnerBacking)
+                        == renew.digest()) {
             return new PeerMessage.LoadReply(renew.requestId(), load);
         }
         List<Long> sequences = lease.copies.subMap(renew.start(), renew.horizon()).keySet().stream()
@@ -62,7 +63,11 @@ final class LeaseTable {
         long end = sequences.size() < PeerMessage.MAX_SEQUENCE_COUNT
                 ? renew.horizon()
                 : sequences.get(sequences.size() - 1) + 1;
-        return new PeerMessage.Inventory(renew.requestId(), load, end, sequences);
+        List<Long> ownerBackedSequences = lease.copies.subMap(renew.start(), end).values().stream()
+                .filter(HeldCopy::needsOwnerBacking)
+                .map(copy -> copy.sequence)
+                .toList();
+        return new PeerMessage.Inventory(renew.requestId(), load, end, sequences, ownerBackedSequences);
     }
 
     void expireLeases() {

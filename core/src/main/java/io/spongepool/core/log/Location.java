@@ -30,7 +30,7 @@ public sealed interface Location {
         }
     }
 
-    /** A copy on a holder. {@code inMemory} is the state at admission; the holder may have evicted it since. */
+    /** A copy on a holder. {@code inMemory} is the last known state; the holder may have evicted it since. */
     record Remote(NodeInfo holder, long sequence, boolean inMemory, boolean ownerBacked) implements Location {
         @Override
         public Tier tier() {

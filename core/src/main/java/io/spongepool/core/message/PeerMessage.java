@@ -90,8 +90,12 @@ public sealed interface PeerMessage {
     record Renew(long requestId, long ownerId, int leaseMillis, long start, long horizon, long digest)
             implements PeerMessage {}
 
-    /** The held copies from the renewal's start up to {@code end}, exclusive. */
-    record Inventory(long requestId, Load load, long end, List<Long> sequences) implements Reply {}
+    /**
+     * The held copies from the renewal's start up to {@code end}, exclusive, and those of them that still need the
+     * owner's backing because the holder has not evicted them to its own disk.
+     */
+    record Inventory(long requestId, Load load, long end, List<Long> sequences, List<Long> ownerBackedSequences)
+            implements Reply {}
 
     /** Asks an owner to move copies off the sender. It has no answer; the holder repeats it. */
     record Evict(long ownerId, List<Long> sequences) implements PeerMessage {}

@@ -94,9 +94,8 @@ final class CopyLedger {
         }
     }
 
-    /** Moves a staged chunk to the local memory tier without a copy, since both use the same slots. */
-    void commitInPlace(Chunk chunk, Location.Staged slot) {
-        Location destination = new Location.LocalMemory(slot.address(), slot.capacity());
+    /** Changes the tier of a copy that stays: from staging to local memory, or after its holder evicted it to disk. */
+    void commitInPlace(Chunk chunk, Location destination) {
         reserve(chunk, destination);
         unreserve(chunk, switchLocation(chunk, destination));
         context.appendRecord(chunk.file.toRecord(List.of(chunk)));

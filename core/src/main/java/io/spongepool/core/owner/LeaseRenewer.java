@@ -5,9 +5,11 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.common.SequenceDigest;
+import io.spongepool.core.log.Location;
 import io.spongepool.core.message.PeerMessage;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Renews the lease on each holder, and reconciles the holder's copies with the committed ones. */
 final class LeaseRenewer {
@@ -49,7 +51,7 @@ final class LeaseRenewer {
         // A copy at or above the oldest unresolved put may be about to be committed, so it is not compared.
         long horizon =
                 holder.unresolvedSequences.isEmpty() ? identity.peekSequence() : holder.unresolvedSequences.first();
-        long digest = SequenceDigest.compute(holder.copies, start, horizon);
+        long digest = SequenceDigest.compute(holder.copies, start, horizon, Chunk::isOwnerBacked);
         holder.renewing = true;
         holders.send(
                 holder,
@@ -75,9 +77,12 @@ final class LeaseRenewer {
 
     private void reconcile(RemoteHolder holder, long start, PeerMessage.Inventory inventory) {
         Set<Long> heldSequences = new HashSet<>(inventory.sequences());
-        holder.copies.subMap(start, inventory.end()).forEach((sequence, chunk) -> {
+        Set<Long> ownerBackedSequences = new HashSet<>(inventory.ownerBackedSequences());
+        new TreeMap<>(holder.copies.subMap(start, inventory.end())).forEach((sequence, chunk) -> {
             if (!heldSequences.contains(sequence)) {
                 ledger.markDamaged(chunk, chunk.location);
+            } else if (chunk.isOwnerBacked() && !ownerBackedSequences.contains(sequence)) {
+                ledger.commitInPlace(chunk, new Location.Remote(holder.node, sequence, false, false));
             }
         });
         for (long sequence : inventory.sequences()) {

@@ -4,6 +4,7 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
+import io.spongepool.core.log.Location;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -165,7 +166,8 @@ final class StagingFlusher {
 
     private void placeInLocalMemory(Chunk chunk) {
         if (chunk.getStagingSlot().capacity() == chunk.getSlotBytes()) {
-            ledger.commitInPlace(chunk, chunk.getStagingSlot());
+            ledger.commitInPlace(
+                    chunk, new Location.LocalMemory(chunk.getStagingSlot().address(), chunk.getSlotBytes()));
         } else {
             copyLocally(chunk, Move.Purpose.COMPACTION);
         }

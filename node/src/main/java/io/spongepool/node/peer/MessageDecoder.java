@@ -77,7 +77,8 @@ final class MessageDecoder {
             case LOAD_REPLY -> new PeerMessage.LoadReply(readLong(), readLoad());
             case RENEW ->
                 new PeerMessage.Renew(readLong(), readLong(), readLeaseMillis(), readLong(), readLong(), readLong());
-            case INVENTORY -> new PeerMessage.Inventory(readLong(), readLoad(), readLong(), readSequences());
+            case INVENTORY ->
+                new PeerMessage.Inventory(readLong(), readLoad(), readLong(), readSequences(), readSequences());
             case EVICT -> new PeerMessage.Evict(readLong(), readSequences());
             case REPORT -> new PeerMessage.Report(readSummary());
             case SAMPLE_REQUEST ->

@@ -73,6 +73,7 @@ final class MessageEncoder {
         } else if (message instanceof PeerMessage.Inventory inventory) {
             output.writeLong(inventory.end());
             writeList(inventory.sequences(), output::writeLong);
+            writeList(inventory.ownerBackedSequences(), output::writeLong);
             return FrameType.INVENTORY;
         } else if (message instanceof PeerMessage.SampleReply reply) {
             output.writeInt(reply.memberCount());

@@ -48,7 +48,7 @@ final class TestMessages {
                 new PeerMessage.Probe(1),
                 new PeerMessage.LoadReply(1, LOAD),
                 new PeerMessage.Renew(1, 2, 3, 4, 5, 6),
-                new PeerMessage.Inventory(1, LOAD, 2, List.of()),
+                new PeerMessage.Inventory(1, LOAD, 2, List.of(0L, 1L), List.of(1L)),
                 new PeerMessage.Evict(1, List.of(2L)),
                 new PeerMessage.Report(summary),
                 new PeerMessage.SampleRequest(1, 2),

@@ -1,0 +1,127 @@
+package io.spongepool.simulator;
+
+import static io.spongepool.core.common.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.status.Metric;
+import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.NodeParameters;
+import io.spongepool.simulator.model.SimulatedNetwork;
+import io.spongepool.simulator.model.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Fills lent memory up to what the disks can back, which the random seeds' small pools never do. */
+class DiskBackingTest {
+    private static final int CHUNK_BYTES = 4096;
+    private static final int LENDER_COUNT = 4;
+    private static final long DISK_RATE = 10L * CHUNK_BYTES;
+    private static final long LARGE_BYTES = 100_000L * CHUNK_BYTES;
+    private static final NodeParameters SETTINGS = new NodeParameters(
+            List.of("n0"), CHUNK_BYTES, 8, 32, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, 8 * DISK_RATE);
+
+    private final EventQueue queue = new EventQueue(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(queue);
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<Failure> failures = new ArrayList<>();
+
+    @ParameterizedTest(name = "{0} of node {1}")
+    @CsvSource({"CONTENDED_DISK, 1", "PARTITION, 1", "PAUSE, 1", "REBOOT, 1", "PARTITION, 4", "CRASH, 4", "REBOOT, 4"})
+    void allLendersReclaimAtOnceUnderLoad(FaultInjector.Fault fault, int nodeIndex) {
+        List<SimulatedNode> lenders = addNodes(LENDER_COUNT, LARGE_BYTES, LARGE_BYTES);
+        List<SimulatedNode> owners = addNodes(8, 0, LARGE_BYTES);
+        startNodes();
+        owners.forEach(owner -> appendChunks(createClient(owner), 0, 0, Long.MAX_VALUE));
+        queue.runFor(60 * SECOND);
+        assertThat(sumResidentBytes(lenders)).isGreaterThan(69 * DISK_RATE * nodes.size());
+        assertThat(failures).isEmpty();
+
+        reclaimMemory(lenders);
+        queue.runFor(SECOND);
+        FaultInjector injector = new FaultInjector(queue, nodes, new PromiseChecker(nodes));
+        SimulatedNode victim = nodes.get(nodeIndex);
+        victim.faultyUntilNanos = Long.MAX_VALUE;
+        victim.excusedUntilNanos = fault.destroysLocalData() ? Long.MAX_VALUE : Durations.NEVER;
+        injector.setFault(fault, victim, true);
+        queue.runFor(30 * SECOND);
+        injector.setFault(fault, victim, false);
+        // A reboot forgets the operator's command, and the lender would admit new chunks.
+        reclaimMemory(lenders);
+        queue.runFor(89 * SECOND);
+        assertThat(sumResidentBytes(lenders)).isZero();
+    }
+
+    @Test
+    void ownerRegainsDiskSpaceThatBackedEvictedChunks() {
+        long diskBytes = 100L * CHUNK_BYTES;
+        List<SimulatedNode> lenders = addNodes(LENDER_COUNT, diskBytes, diskBytes);
+        SimulatedNode owner = addNodes(1, 0, diskBytes).get(0);
+        startNodes();
+        SimulatedClient client = createClient(owner);
+        appendChunks(client, 0, 0, diskBytes);
+        queue.runFor(10 * SECOND);
+        assertThat(owner.getStatus().get(Metric.BACKING_BYTES)).isPositive();
+
+        owner.receivingBlocked = true;
+        reclaimMemory(lenders);
+        queue.runFor(8 * SECOND);
+        assertThat(sumResidentBytes(lenders)).isZero();
+        owner.receivingBlocked = false;
+        appendChunks(client, 1, 0, Long.MAX_VALUE);
+        queue.runFor(60 * SECOND);
+        assertThat(failures).extracting(Failure::kind).containsExactly(Failure.Kind.NO_SPACE);
+        assertThat(owner.disk.getAvailableBytes()).isZero();
+    }
+
+    private List<SimulatedNode> addNodes(int count, long poolBytes, long diskBytes) {
+        List<SimulatedNode> added = IntStream.range(nodes.size(), nodes.size() + count)
+                .mapToObj(index -> new SimulatedNode(
+                        queue,
+                        network,
+                        new NodeInfo("n" + index, "m" + index, "r0"),
+                        SETTINGS,
+                        new SimulatedNode.Hardware(poolBytes, diskBytes, DISK_RATE)))
+                .toList();
+        nodes.addAll(added);
+        return added;
+    }
+
+    private void startNodes() {
+        nodes.forEach(SimulatedNode::start);
+        queue.runFor(3 * SECOND);
+    }
+
+    private SimulatedClient createClient(SimulatedNode owner) {
+        return new SimulatedClient(owner, nodes.indexOf(owner), failures::add);
+    }
+
+    private void appendChunks(SimulatedClient client, long fileId, long offset, long endOffset) {
+        if (offset < endOffset) {
+            client.append(
+                    fileId,
+                    offset,
+                    CHUNK_BYTES,
+                    false,
+                    Callback.of(length -> appendChunks(client, fileId, length, endOffset), failures::add));
+        }
+    }
+
+    private static void reclaimMemory(List<SimulatedNode> lenders) {
+        lenders.forEach(lender -> lender.execute(core -> core.getAdminService().setLendLimit(0)));
+    }
+
+    private static long sumResidentBytes(List<SimulatedNode> lenders) {
+        return lenders.stream()
+                .mapToLong(lender -> lender.lentMemory.getResidentBytes())
+                .sum();
+    }
+}
