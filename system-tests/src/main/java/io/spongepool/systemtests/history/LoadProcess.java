@@ -33,8 +33,11 @@ record LoadProcess(Process process, String name, int nodeIndex, Path logFile, Hi
     }
 
     void killProcess() {
-        recordFault(Event.Phase.BEGIN, Operation.TASK_KILL);
-        process.destroyForcibly().onExit().join();
+        // onExit() waits on the process id, which another process may have reused after an earlier exit.
+        if (process.isAlive()) {
+            recordFault(Event.Phase.BEGIN, Operation.TASK_KILL);
+            process.destroyForcibly().onExit().join();
+        }
     }
 
     void pauseProcess() throws IOException {

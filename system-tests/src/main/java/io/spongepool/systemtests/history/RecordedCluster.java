@@ -212,7 +212,7 @@ final class RecordedCluster implements AutoCloseable {
         try (cluster;
                 faultWriter) {
             samplerThreads.forEach(Thread::interrupt);
-            loads.forEach(load -> load.process().destroyForcibly().onExit().join());
+            loads.forEach(LoadProcess::killProcess);
         }
         try {
             for (Thread thread : samplerThreads) {
