@@ -90,7 +90,9 @@ public record RunSummary(
                 divide(bytes / (1 << 20), activeSeconds),
                 divide(cpuSeconds, bytes / (1 << 30)),
                 divide(networkBytes, bytes),
-                divide((double) counters.getOrDefault("REMOTE_PLACEMENTS_TOTAL", 0L), activeSeconds),
+                divide(
+                        (double) counters.getOrDefault("REMOTE_PLACEMENTS_TOTAL", 0L),
+                        measurements.getOrDefault("last_task_end_seconds", activeSeconds)),
                 computeBusiestLenderRatio(nodes),
                 computePercentiles(tasks),
                 tierBytes,

@@ -62,6 +62,7 @@ final class TaskProcess {
                 process = startProcess();
             }
         } finally {
+            recorder.recordMaximum("last_task_end_seconds", (System.currentTimeMillis() - startMillis) / 1e3);
             markWritten(writers);
         }
     }
