@@ -10,6 +10,9 @@ final class ThrottledDisk {
     /** A rule in a child cgroup would miss buffered writeback. */
     private static final Path ROOT_GROUP = Path.of("/sys/fs/cgroup/blkio");
 
+    /** 128 KiB. The 2.5 MiB that a loop device can default to thrash a scaled page cache during a merge. */
+    private static final int READ_AHEAD_SECTORS = 256;
+
     private ThrottledDisk() {}
 
     static boolean isSupported() {
@@ -28,6 +31,7 @@ final class ThrottledDisk {
         String device = attachLoopDevice(image);
         cleanup.defer(() -> Commands.run("losetup --detach", device));
         Files.delete(image);
+        Commands.run("blockdev --setra", READ_AHEAD_SECTORS, device);
         Commands.run("mkfs.ext4 -q -m 0 -O ^has_journal -E nodiscard,lazy_itable_init=1", device);
         Commands.run("mount -o noatime,noinit_itable", device, directory);
         cleanup.defer(() -> Commands.run("umount --lazy", directory));
