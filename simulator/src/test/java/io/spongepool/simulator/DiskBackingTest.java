@@ -35,7 +35,15 @@ class DiskBackingTest {
     private final List<Failure> failures = new ArrayList<>();
 
     @ParameterizedTest(name = "{0} of node {1}")
-    @CsvSource({"CONTENDED_DISK, 1", "PARTITION, 1", "PAUSE, 1", "REBOOT, 1", "PARTITION, 4", "CRASH, 4", "REBOOT, 4"})
+    @CsvSource({
+        "CONTENDED_DISK, 1",
+        "PARTITION, 1",
+        "FULL_DISK, 1",
+        "REBOOT, 1",
+        "PARTITION, 4",
+        "CRASH, 4",
+        "REBOOT, 4"
+    })
     void allLendersReclaimAtOnceUnderLoad(FaultInjector.Fault fault, int nodeIndex) {
         List<SimulatedNode> lenders = addNodes(LENDER_COUNT, LARGE_BYTES, LARGE_BYTES);
         List<SimulatedNode> owners = addNodes(8, 0, LARGE_BYTES);

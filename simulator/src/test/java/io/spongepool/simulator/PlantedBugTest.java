@@ -1,8 +1,9 @@
 package io.spongepool.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
@@ -77,15 +78,16 @@ class PlantedBugTest {
             throws Exception {
         try (URLClassLoader loader = Mutation.createClassLoader(List.of(mutation), directory)) {
             Method run = loader.loadClass(SeededSimulation.class.getName()).getMethod("run", long.class);
-            assertThatThrownBy(
-                            () -> {
-                                for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
-                                    run.invoke(null, seed);
-                                }
-                            },
-                            name)
-                    .cause()
-                    .hasMessageStartingWith(expectedViolation);
+            for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
+                try {
+                    run.invoke(null, seed);
+                } catch (InvocationTargetException e) {
+                    System.out.println(name + ": caught by seed " + seed);
+                    assertThat(e).cause().hasMessageStartingWith(expectedViolation);
+                    return;
+                }
+            }
+            throw new AssertionError("None of " + MAX_SEED_COUNT + " seeds catches the bug: " + name);
         }
     }
 }
