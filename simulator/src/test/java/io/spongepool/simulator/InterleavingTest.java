@@ -151,6 +151,22 @@ class InterleavingTest {
         verifyFileAndCleanup();
     }
 
+    @Test
+    void copiesOnOldDiskAreRepairedWithoutRead() {
+        writeFileOnNewCluster(5);
+        SimulatedNode holder = nodes.get(1);
+        holder.execute(core -> core.getAdminService().prepareStop());
+        queue.runFor(5 * SECOND);
+        assertThat(holder.disk.getUsedBytes()).isPositive();
+        killNode(holder);
+        holder.disk.corruptSlots(1);
+        holder.start();
+        queue.runFor(30 * SECOND);
+        assertThat(nodes.get(0).getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isPositive();
+        restartNode(nodes.get(2));
+        verifyFileAndCleanup();
+    }
+
     static IntStream listCrashPoints() {
         return IntStream.rangeClosed(1, 100);
     }

@@ -20,6 +20,7 @@ public final class Holder {
     private final LeaseTable leases;
     private final Reclaimer reclaimer;
     private final Admission admission;
+    private final DiskScrubber scrubber;
     private final ByteSemaphore diskReadBuffers;
 
     public Holder(NodeContext context, Capacity capacity) {
@@ -28,6 +29,7 @@ public final class Holder {
         this.leases = new LeaseTable(context, store);
         this.reclaimer = new Reclaimer(context, capacity, store, leases);
         this.admission = new Admission(context, capacity, store, leases, reclaimer);
+        this.scrubber = new DiskScrubber(context, store, leases);
         this.diskReadBuffers = new ByteSemaphore("disk read buffers", context.settings.getInboundBufferBytes() / 2);
     }
 
@@ -61,6 +63,7 @@ public final class Holder {
         leases.expireLeases();
         admission.onTick();
         reclaimer.onTick();
+        scrubber.onTick();
     }
 
     public void replay(LogRecord record) {
