@@ -7,6 +7,7 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
@@ -88,6 +89,27 @@ class DiskBackingTest {
         queue.runFor(60 * SECOND);
         assertThat(failures).extracting(Failure::kind).containsExactly(Failure.Kind.NO_SPACE);
         assertThat(owner.disk.getAvailableBytes()).isZero();
+    }
+
+    @Test
+    void lostPutsDoNotCountAsOccupiedSpaceInRefusal() {
+        addNodes(2, 0, CHUNK_BYTES);
+        SimulatedNode owner = addNodes(1, 0, 0).get(0);
+        startNodes();
+        SimulatedClient client = createClient(owner);
+        long lossEndNanos = queue.getNanos() + SECOND;
+        network.interceptor = (receiver, message, delivery) -> {
+            if (!(message instanceof PeerMessage.Put) || queue.getNanos() > lossEndNanos) {
+                delivery.run();
+            }
+        };
+        client.append(0, 0, CHUNK_BYTES, true, Callback.of(length -> {}, failures::add));
+        queue.runFor(SECOND);
+        client.delete(0);
+        appendChunks(client, 1, 0, SETTINGS.getStagingBytes() + CHUNK_BYTES);
+        queue.runFor(30 * SECOND);
+        assertThat(failures).isEmpty();
+        assertThat(client.hasPendingRequests()).isFalse();
     }
 
     private List<SimulatedNode> addNodes(int count, long poolBytes, long diskBytes) {

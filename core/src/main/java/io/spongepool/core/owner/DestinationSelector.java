@@ -71,9 +71,10 @@ final class DestinationSelector {
         return new Room(Math.min(maxCount, lenders.size()), withMemory.size(), Math.min(maxCount, usable.size()));
     }
 
-    /** Returns whether {@code holder} has space, however busy or slow it is. */
+    /** Returns whether {@code holder} reports space, however busy it is. Unanswered puts may never occupy any. */
     boolean hasSpace(RemoteHolder holder, int slotBytes) {
-        return holder.getFreeMemoryBytes(canBack(slotBytes)) >= slotBytes || holder.getFreeDiskBytes() >= slotBytes;
+        return holder.getReportedMemoryBytes(canBack(slotBytes)) >= slotBytes
+                || holder.load.diskFreeBytes() >= slotBytes;
     }
 
     boolean hasLocalDiskSpace(int slotBytes) {

@@ -81,7 +81,7 @@ final class LeaseRenewer {
         new TreeMap<>(holder.copies.subMap(start, inventory.end())).forEach((sequence, chunk) -> {
             if (!heldSequences.contains(sequence)) {
                 ledger.markDamaged(chunk, chunk.location);
-            } else if (chunk.isOwnerBacked() && !ownerBackedSequences.contains(sequence)) {
+            } else if (chunk.isOwnerBacked() && !chunk.damaged && !ownerBackedSequences.contains(sequence)) {
                 ledger.commitInPlace(chunk, new Location.Remote(holder.node, sequence, false, false));
             }
         });

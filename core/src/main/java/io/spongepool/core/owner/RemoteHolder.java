@@ -78,9 +78,12 @@ final class RemoteHolder {
         return nowNanos >= busyUntilNanos && (getPutBytes() == 0 || getPutBytes() + bytes <= load.windowBytes());
     }
 
+    long getReportedMemoryBytes(boolean ownerCanBack) {
+        return Math.max(load.lenderBackedFreeBytes(), ownerCanBack ? load.ownerBackedFreeBytes() : 0);
+    }
+
     long getFreeMemoryBytes(boolean ownerCanBack) {
-        return Math.max(load.lenderBackedFreeBytes(), ownerCanBack ? load.ownerBackedFreeBytes() : 0)
-                - memoryPutBytes.get();
+        return getReportedMemoryBytes(ownerCanBack) - memoryPutBytes.get();
     }
 
     long getFreeDiskBytes() {
