@@ -59,6 +59,13 @@
       <artifactId>spongepool-cluster</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- With -Dhadoop.version=3.5.0, Maven would otherwise choose a version that is too old for jackson-databind. -->
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+      <version>2.18.6</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -10,10 +10,12 @@ import static io.spongepool.hadoop.SpongepoolCounter.SPILLED_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class LocalJobTest {
     private static final String DISK_BYTES_WRITTEN = "FILE: Number of bytes written";
     private static final String MAP_OUTPUT_BYTES = "Map output materialized bytes";
+    private static final String PLAINTEXT = "confidential-record";
     private static final String MULTI_PASS_MERGE = "-Dspongepool.merge.factor=3";
 
     private static LocalCluster sharedCluster;
@@ -114,6 +117,14 @@ class LocalJobTest {
 
         assertThat(job.readLog()).contains("compressor [.snappy]", "intermediate segments");
         assertThat(job.getCounter(SPILLED_BYTES)).isGreaterThan(2 * job.getCounter(MAP_OUTPUT_BYTES));
+    }
+
+    @Test
+    void storesNoPlaintextWhenEncryptionIsEnabled() throws Exception {
+        corpus = Corpus.writeFiles(directory.resolve("input"), List.of(Collections.nCopies(100_000, PLAINTEXT)));
+
+        assertThat(isPlaintextStored(true)).isFalse();
+        assertThat(isPlaintextStored(false)).isTrue();
     }
 
     @Test
@@ -247,6 +258,28 @@ class LocalJobTest {
         return job.getLastTaskCounter(DISK_BYTES_WRITTEN)
                 - job.getCounter(MAP_OUTPUT_BYTES)
                 - job.getCounter("Bytes Written");
+    }
+
+    /** Runs a job on a node that has a pool, and searches the node's tmpfs files while the runs exist. */
+    private boolean isPlaintextStored(boolean encrypted) throws Exception {
+        LocalNode owner = sharedCluster.getNode(1);
+        socket = owner.getSocket();
+        ReducerBarrier barrier = new ReducerBarrier(Files.createTempDirectory(directory, "barrier"));
+        HadoopProcess job = startJob(
+                MAP_PLUGIN,
+                REDUCE_PLUGIN,
+                barrier.getJobOption(),
+                "-Dmapreduce.job.encrypted-intermediate-data=" + encrypted);
+        barrier.waitForAttempt(job, 0);
+        int exitCode = new ProcessBuilder(
+                        "grep", "-rqF", PLAINTEXT, owner.getMemoryDirectory().toString())
+                .start()
+                .waitFor();
+        barrier.resumeAttempt(0);
+        job.waitForExit(0);
+        corpus.verifyOutput(getOutputDirectory());
+        assertThat(job.getCounter(SPILLED_BYTES)).isGreaterThan(4 * MIB);
+        return exitCode == 0;
     }
 
     private HadoopProcess runJob(String... options) throws Exception {
