@@ -22,6 +22,9 @@ final class HolderTable {
     private static final long STUCK_REQUEST_NANOS = 3 * Durations.SECOND;
     private static final long UNREACHABLE_PROBE_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
 
+    /** Checks share their deadlines, so that a request does not cost a timer wake-up. */
+    private static final long CHECK_GRANULARITY_NANOS = 20 * Durations.MILLISECOND;
+
     private final NodeContext context;
     private final RequestTable requests;
     private final Trigger progress;
@@ -140,7 +143,9 @@ final class HolderTable {
     }
 
     private void scheduleCheck(RemoteHolder holder, long startRunningNanos, BooleanSupplier isPending, Runnable hedge) {
-        context.schedule(getHedgeDelayNanos(), () -> {
+        long deadlineNanos =
+                ((context.getNanos() + getHedgeDelayNanos()) / CHECK_GRANULARITY_NANOS + 1) * CHECK_GRANULARITY_NANOS;
+        context.schedule(deadlineNanos - context.getNanos(), () -> {
             if (!isPending.getAsBoolean()) {
                 return;
             }

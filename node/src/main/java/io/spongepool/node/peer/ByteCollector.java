@@ -63,6 +63,10 @@ final class ByteCollector {
         return result;
     }
 
+    int getCollectedBytes() {
+        return collectedBytes;
+    }
+
     boolean isEmpty() {
         return collectedBytes == 0;
     }
