@@ -9,7 +9,10 @@ import io.spongepool.core.port.DiskStore;
 /** Decides which tier takes the next staged chunks of a file, and when the excess overflows to the next tier. */
 final class TierPolicy {
     /** A disk is left alone while remote memory is at least this many times faster. */
-    private static final int OVERFLOW_RATE_RATIO = 4;
+    private static final int OVERFLOW_RATE_RATIO = 6;
+
+    /** Disks that are this many times faster than the link go before remote memory. */
+    private static final int DISK_FIRST_RATE_RATIO = 4;
 
     private static final long MAX_SMALL_FILE_RESERVE_BYTES = 64 << 20;
     private static final long ABORT_BACKOFF_NANOS = 50 * Durations.MILLISECOND;
@@ -104,7 +107,7 @@ final class TierPolicy {
         DiskStore disk = context.environment.disk();
         boolean backlog = session.stagedBytes.get() > ledger.getStagingShareBytes() / 2;
         boolean diskFarFaster =
-                disk.getWriteBytesPerSecond() / OVERFLOW_RATE_RATIO > context.settings.getLinkBytesPerSecond();
+                disk.getWriteBytesPerSecond() / DISK_FIRST_RATE_RATIO > context.settings.getLinkBytesPerSecond();
         if (disk.isContended() || (remoteMemory && !diskFarFaster)) {
             boolean diskCompetitive = disk.getWriteBytesPerSecond()
                     > window.getBytesPerSecond() / (disk.isContended() ? 1 : OVERFLOW_RATE_RATIO);
