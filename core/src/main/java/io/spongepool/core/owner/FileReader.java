@@ -12,12 +12,15 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Serves tasks' reads, and prefetches for sequential readers with an equal share of the cache for each file. */
 final class FileReader {
     private static final long MAX_PREFETCH_CHUNKS = 48;
     private static final int INITIAL_PREFETCH_CHUNKS = 2;
     private static final int PREFETCH_GROWTH_FACTOR = 4;
+    private static final int PREFETCHED_FILES_PER_OPEN = 16;
+    private static final int MIN_HEAD_BYTES = 32 << 10;
 
     /** The sequential access to one file. */
     private static final class Cursor {
@@ -76,6 +79,9 @@ final class FileReader {
         }
         if (cursor != null && !file.isDeleted()) {
             prefetch(file, cursor);
+            if (offset == 0) {
+                prefetchUnreadFiles(file);
+            }
         }
         if (end == file.length) {
             cursors.remove(file);
@@ -83,6 +89,7 @@ final class FileReader {
     }
 
     void forgetFile(OwnedFile file) {
+        file.session.unreadFiles.remove(file);
         cursors.remove(file);
         cache.removeFile(file);
     }
@@ -116,7 +123,9 @@ final class FileReader {
         } else if (chunk.isInLocalMemory()) {
             fetcher.fetch(part, RangeFetcher.Mode.READ, callback);
         } else {
-            long end = mode == ReadMode.SEQUENTIAL ? getPieceEnd(chunk, part.getFileEnd() - 1) : part.getFileEnd();
+            long end = mode == ReadMode.SEQUENTIAL
+                    ? getPieceEnd(chunk, part.getFileEnd() - 1, getPieceBytes())
+                    : part.getFileEnd();
             cache.consume(loadExtent(clipRange(chunk.file, part.getFileStart(), end)), part, callback);
         }
     }
@@ -144,8 +153,17 @@ final class FileReader {
                 + PREFETCH_GROWTH_FACTOR * cursor.sequentialBytes;
         long depthBytes =
                 Math.min(Math.min(earnedBytes, getShareBytes()), MAX_PREFETCH_CHUNKS * Math.max(chunkBytes, 128 << 10));
-        long position = Math.max(cursor.nextOffset, cursor.prefetchOffset);
-        while (position < Math.min(file.length, cursor.nextOffset + depthBytes)) {
+        long pieceBytes = getPieceBytes();
+        // The last transfer may extend beyond the depth, but not beyond the share.
+        long end = cursor.nextOffset + Math.min(depthBytes, getShareBytes() - Math.min(pieceBytes, chunkBytes) + 1);
+        cursor.prefetchOffset =
+                prefetchRange(file, Math.max(cursor.nextOffset, cursor.prefetchOffset), end, pieceBytes);
+    }
+
+    /** Loads the transfers that start between {@code start} and {@code end}, and returns the offset reached. */
+    private long prefetchRange(OwnedFile file, long start, long end, long pieceBytes) {
+        long position = start;
+        while (position < Math.min(file.length, end)) {
             Chunk chunk = file.findChunk(position);
             ReadCache.Extent extent = cache.findExtent(file, position);
             if (extent != null) {
@@ -156,14 +174,31 @@ final class FileReader {
             } else if (chunk.isInLocalMemory()) {
                 position = chunk.getEndOffset();
             } else {
-                ChunkRange range = clipRange(file, position, getPieceEnd(chunk, position));
-                if (range.getFileEnd() > cursor.nextOffset + getShareBytes() || !cache.canPrefetch(range.length())) {
+                ChunkRange range = clipRange(file, position, getPieceEnd(chunk, position, pieceBytes));
+                if (!cache.canPrefetch(range.length())) {
                     break;
                 }
                 position = loadExtent(range).range.getFileEnd();
             }
         }
-        cursor.prefetchOffset = position;
+        return position;
+    }
+
+    /** A merge opens its runs one after another, and would otherwise wait for the start of each in turn. */
+    private void prefetchUnreadFiles(OwnedFile openedFile) {
+        Set<OwnedFile> files = openedFile.session.unreadFiles;
+        files.remove(openedFile);
+        long budgetBytes = context.settings.getReadBufferBytes() / 2;
+        long headBytes = Math.min(
+                INITIAL_PREFETCH_CHUNKS * (long) context.settings.getChunkBytes(),
+                Long.highestOneBit(Math.max(MIN_HEAD_BYTES, budgetBytes / (files.size() + cursors.size() + 1))));
+        for (int count = 0;
+                count < PREFETCHED_FILES_PER_OPEN && !files.isEmpty() && cache.getUsedBytes() < budgetBytes;
+                count++) {
+            OwnedFile file = files.iterator().next();
+            files.remove(file);
+            prefetchRange(file, 0, headBytes, headBytes);
+        }
     }
 
     private ReadCache.Extent loadExtent(ChunkRange range) {
@@ -177,10 +212,14 @@ final class FileReader {
                 chunk, start, Math.min(Math.min(end, chunk.getEndOffset()), cache.findNextStart(file, start)));
     }
 
-    /** Returns the end of the aligned transfer that contains {@code offset}. Two transfers fit a file's share. */
-    private long getPieceEnd(Chunk chunk, long offset) {
-        long pieceBytes = Long.highestOneBit(Math.max(CoreSettings.MIN_CHUNK_BYTES, getShareBytes() / 2));
+    /** Returns the end of the aligned transfer that contains {@code offset}. */
+    private static long getPieceEnd(Chunk chunk, long offset, long pieceBytes) {
         return chunk.offset + ((offset - chunk.offset) / pieceBytes + 1) * pieceBytes;
+    }
+
+    /** Returns the size of a transfer, of which two fit a file's share. */
+    private long getPieceBytes() {
+        return Long.highestOneBit(Math.max(CoreSettings.MIN_CHUNK_BYTES, getShareBytes() / 2));
     }
 
     private long getShareBytes() {

@@ -23,6 +23,9 @@ final class Session {
     /** Files whose staged bytes wait for a full stripe, oldest first. */
     final Set<OwnedFile> bufferingFiles = new LinkedHashSet<>();
 
+    /** Sealed files that have been neither read nor prefetched, oldest first. */
+    final Set<OwnedFile> unreadFiles = new LinkedHashSet<>();
+
     final ByteCounter stagedBytes = new ByteCounter("session staging");
 
     /** The part of {@link #stagedBytes} that is being placed. */

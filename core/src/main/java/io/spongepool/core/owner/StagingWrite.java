@@ -149,6 +149,9 @@ final class StagingWrite {
             file.closeTail();
         }
         file.state = append.seal() ? OwnedFile.State.SEALED : OwnedFile.State.OPEN;
+        if (append.seal()) {
+            file.session.unreadFiles.add(file);
+        }
         context.appendRecord(file.toRecord(changedChunks));
     }
 
