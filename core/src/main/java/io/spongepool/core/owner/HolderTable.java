@@ -22,9 +22,6 @@ final class HolderTable {
     private static final long STUCK_REQUEST_NANOS = 3 * Durations.SECOND;
     private static final long UNREACHABLE_PROBE_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
 
-    /** Checks share their deadlines, so that a request does not cost a timer wake-up. */
-    private static final long CHECK_GRANULARITY_NANOS = 20 * Durations.MILLISECOND;
-
     private final NodeContext context;
     private final RequestTable requests;
     private final Trigger progress;
@@ -143,9 +140,7 @@ final class HolderTable {
     }
 
     private void scheduleCheck(RemoteHolder holder, long startRunningNanos, BooleanSupplier isPending, Runnable hedge) {
-        long deadlineNanos =
-                ((context.getNanos() + getHedgeDelayNanos()) / CHECK_GRANULARITY_NANOS + 1) * CHECK_GRANULARITY_NANOS;
-        context.schedule(deadlineNanos - context.getNanos(), () -> {
+        context.schedule(getHedgeDelayNanos(), () -> {
             if (!isPending.getAsBoolean()) {
                 return;
             }

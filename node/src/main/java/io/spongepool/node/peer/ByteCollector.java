@@ -63,10 +63,6 @@ final class ByteCollector {
         return result;
     }
 
-    int getCollectedBytes() {
-        return collectedBytes;
-    }
-
     boolean isEmpty() {
         return collectedBytes == 0;
     }

@@ -66,7 +66,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         context.getCounter(PeerMetric.PEER_RECEIVED_BYTES_TOTAL).add(byteCount);
         decoder.decodeBytes(input);
         throttle.recordRead(byteCount, decoder.getPartialFrameBytes());
-        throttle.deferWakeUp(decoder.getMissingPayloadBytes());
         if (peer != null && !receivedMessages.isEmpty()) {
             List<PeerMessage> batch = receivedMessages;
             receivedMessages = new ArrayList<>();

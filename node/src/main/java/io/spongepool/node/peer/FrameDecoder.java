@@ -106,11 +106,6 @@ final class FrameDecoder {
         return header == null ? 0 : header.bodyBytes() + header.payloadBytes();
     }
 
-    /** Returns the payload bytes of the partially received frame that have yet to arrive. */
-    int getMissingPayloadBytes() {
-        return header == null || body == null ? 0 : header.payloadBytes() - collector.getCollectedBytes();
-    }
-
     void release() {
         collector.release();
         if (body != null) {

@@ -6,7 +6,7 @@ import java.util.concurrent.ExecutorService;
 /** The threads that copy, checksum and XOR payloads. They start on demand and end when idle. */
 public final class PayloadWorkers implements Executor, AutoCloseable {
     /** Up to this length, processing a payload is cheaper than waking a worker. */
-    static final int MAX_INLINE_BYTES = 128 << 10;
+    static final int MAX_INLINE_BYTES = 64 << 10;
 
     private static final int MAX_THREAD_COUNT = 8;
 
