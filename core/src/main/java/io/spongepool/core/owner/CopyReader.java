@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 
 /** Reads a range from the chunk's own copy, wherever that is. Concurrent reads of one range share a transfer. */
 final class CopyReader {
+    private static final String UNREACHABLE = "is unreachable";
+
     private final NodeContext context;
     private final HolderTable holders;
     private final OwnerIdentity identity;
@@ -85,8 +87,17 @@ final class CopyReader {
         }
     }
 
+    private static Failure createHolderFailure(RemoteHolder holder, String problem) {
+        return new Failure(Failure.Kind.UNAVAILABLE, "holder " + holder.node.address() + " " + problem);
+    }
+
     private void readRemoteCopy(ChunkRange range, Location.Remote location, Callback<Payload> callback) {
         RemoteHolder holder = holders.getOrCreate(location.holder());
+        if (holder.isUnreachableFor(context.settings.getLeaseDuration().toNanos(), context)) {
+            // Probes go on, and notice if it returns.
+            context.schedule(0, () -> callback.onFailure(createHolderFailure(holder, UNREACHABLE)));
+            return;
+        }
         holder.getWindow.acquire(range.length(), () -> {
             long startNanos = context.getNanos();
             holders.send(
@@ -104,7 +115,7 @@ final class CopyReader {
                             callback.onSuccess(result.data());
                             return;
                         }
-                        String problem = "is unreachable";
+                        String problem = UNREACHABLE;
                         if (reply != null) {
                             reply.release();
                             ledger.markDamaged(range.chunk(), location);
@@ -112,8 +123,7 @@ final class CopyReader {
                                     && failure.error() == PeerMessage.GetError.MISSING;
                             problem = missing ? "no longer has the chunk" : "cannot read the chunk";
                         }
-                        callback.onFailure(new Failure(
-                                Failure.Kind.UNAVAILABLE, "holder " + holder.node.address() + " " + problem));
+                        callback.onFailure(createHolderFailure(holder, problem));
                     });
         });
     }

@@ -6,6 +6,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
+import io.spongepool.core.status.Metric;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,12 @@ final class RangeFetcher {
         }
 
         private void verifyCopy(Payload data, Location location) {
+            if (mode == Mode.VERIFIED_READ && chunk.stripe == null) {
+                context.metrics.increment(Metric.CORRUPT_CHUNKS_TOTAL);
+                context.environment
+                        .eventLog()
+                        .warn("A task found a checksum mismatch in a read that includes " + location);
+            }
             if (mode == Mode.READ || chunk.stripe == null) {
                 succeed(data);
                 return;
