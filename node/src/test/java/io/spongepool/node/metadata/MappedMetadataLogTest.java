@@ -81,7 +81,7 @@ class MappedMetadataLogTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 20, 50, 100})
-    void keepsEveryAppendedRecordWhenProcessIsKilled(int compactionCount) throws IOException {
+    void keepsEveryAppendedRecordWhenProcessIsKilled(int compactionCount) throws Exception {
         Process process = TestProcesses.startJava(MappedMetadataLogTest.class, directory.toString());
         long confirmedSequence;
         try {
@@ -93,7 +93,7 @@ class MappedMetadataLogTest {
                     .findFirst()
                     .orElseThrow();
         } finally {
-            process.destroyForcibly().onExit().join();
+            process.destroyForcibly().waitFor();
         }
 
         List<LogRecord> records = readLog(directory);

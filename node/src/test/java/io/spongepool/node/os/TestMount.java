@@ -1,6 +1,7 @@
 package io.spongepool.node.os;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** A small file system of its own for one test. Creating one skips the test where mounting is not permitted. */
 public final class TestMount implements AutoCloseable {
@@ -56,6 +58,8 @@ public final class TestMount implements AutoCloseable {
     }
 
     private static int runCommand(String... command) throws IOException {
-        return new ProcessBuilder(command).start().onExit().join().exitValue();
+        Process process = new ProcessBuilder(command).start();
+        await().atMost(Duration.ofMinutes(1)).until(() -> !process.isAlive());
+        return process.exitValue();
     }
 }

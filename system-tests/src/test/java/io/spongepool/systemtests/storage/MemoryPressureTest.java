@@ -71,7 +71,7 @@ class MemoryPressureTest {
     }
 
     @Test
-    void lenderReturnsMemoryAheadOfGrowingProcess() throws IOException {
+    void lenderReturnsMemoryAheadOfGrowingProcess() throws Exception {
         runGrowingProcess(file.lengthMib(), Long.getLong("growth.mib-per-second", 40));
 
         assertThat(cgroup.hasOomKill()).isFalse();
@@ -81,7 +81,7 @@ class MemoryPressureTest {
     }
 
     @Test
-    void kernelKillsNodeAndNotTaskWhenEvictionIsTooSlow() throws IOException {
+    void kernelKillsNodeAndNotTaskWhenEvictionIsTooSlow() throws Exception {
         // The task becomes the larger process, so only oom_score_adj makes the kernel choose the node.
         lender.reclaim(CGROUP_BYTES / 4);
         await().atMost(Duration.ofMinutes(2)).until(() -> lender.getMetric("LENT_RESIDENT_BYTES") <= CGROUP_BYTES / 4);
@@ -107,7 +107,7 @@ class MemoryPressureTest {
         file.verifyContents();
     }
 
-    private void runGrowingProcess(long totalMib, long mibPerSecond) throws IOException {
+    private void runGrowingProcess(long totalMib, long mibPerSecond) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(cgroup.getCommandPrefix());
         command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -122,8 +122,6 @@ class MemoryPressureTest {
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
         System.out.printf(
                 "Grew by %d MiB at %d MiB/s: %s, OOM kill: %b%n", totalMib, mibPerSecond, output, cgroup.hasOomKill());
-        assertThat(process.onExit().join().exitValue())
-                .as("exit status of the growing process")
-                .isZero();
+        assertThat(process.waitFor()).as("exit status of the growing process").isZero();
     }
 }
