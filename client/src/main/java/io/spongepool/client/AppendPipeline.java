@@ -79,7 +79,7 @@ final class AppendPipeline implements BufferPool.Holder {
         }
         unregisterHolder();
         checkWritable();
-        file.state = SpillFile.State.SEALED;
+        file.setState(SpillFile.State.SEALED);
         if (writeFailure != null && !failureReported) {
             throw writeFailure.toException();
         }
@@ -127,7 +127,9 @@ final class AppendPipeline implements BufferPool.Holder {
 
     private boolean tryAllocateBuffer() {
         file.bufferHolders.add(this);
-        int maxBytes = Math.min(session.appendPool.registerHolder(this), ProtocolLimits.MAX_TRANSFER_BYTES);
+        // Evicted writers count too; otherwise each eviction would enlarge the buffers and so cause the next one.
+        int maxBytes = Math.min(
+                session.appendPool.registerHolder(this, session.openWriterCount), ProtocolLimits.MAX_TRANSFER_BYTES);
         int size = Integer.highestOneBit((int)
                 Math.max(BlockFormat.BLOCK_BYTES, Math.min(maxBytes, Math.max(INITIAL_APPEND_BYTES, file.endOffset))));
         // Waiting for the window before filling keeps a single stream within the shared part of the pool.

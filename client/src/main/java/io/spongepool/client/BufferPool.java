@@ -33,17 +33,27 @@ final class BufferPool {
     private final Set<Holder> holders = new LinkedHashSet<>();
 
     private @Nullable ByteBuffer sharedArea;
+    private @Nullable Holder lastHolder;
+    private int lastShareBytes;
 
     BufferPool(int capacity) {
         this.capacity = capacity;
         this.segments = new ByteBuffer[capacity / SEGMENT_BYTES];
     }
 
-    /** Marks {@code holder} as most recently used, and returns its fair share of half of the pool. */
-    int registerHolder(Holder holder) {
+    /**
+     * Marks {@code holder} as most recently used, and returns its share: half of the pool, divided among the holders or
+     * {@code minStreamCount} streams, whichever are more. The share doubles with each call while the others are idle.
+     */
+    int registerHolder(Holder holder, int minStreamCount) {
         holders.remove(holder);
         holders.add(holder);
-        return capacity / 2 / holders.size();
+        int fairBytes = capacity / 2 / Math.max(minStreamCount, holders.size());
+        lastShareBytes = holder.equals(lastHolder)
+                ? Math.max(fairBytes, Math.min(SEGMENT_BYTES, 2 * lastShareBytes))
+                : fairBytes;
+        lastHolder = holder;
+        return lastShareBytes;
     }
 
     void removeHolder(Holder holder) {

@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
 /** Fetches and verifies consecutive ranges of a file ahead of one input stream. Guarded by the session's lock. */
 final class ReadPipeline implements BufferPool.Holder {
     private static final int INITIAL_READ_BYTES = 128 << 10;
-    private static final int MAX_READ_BYTES = Integer.getInteger("spongepool.experiment.read", 512 << 10);
+    private static final int MAX_READ_BYTES = 512 << 10;
     private static final int MAX_DEPTH = 4;
 
     private final SpillFile file;
@@ -98,7 +98,7 @@ final class ReadPipeline implements BufferPool.Holder {
         long earnedBytes = blockOffset - runStartOffset + (runStartOffset == 0 ? INITIAL_READ_BYTES : 0);
         int flags = verify ? FrameHeader.VERIFY : earnedBytes == 0 ? FrameHeader.RANDOM : 0;
         file.bufferHolders.add(this);
-        int shareBytes = session.readPool.registerHolder(this);
+        int shareBytes = session.readPool.registerHolder(this, 1);
         int size = Math.min(
                 roundUpSize(Math.max(earnedBytes, requiredEndOffset - blockOffset)),
                 Math.max(BlockFormat.BLOCK_BYTES, Integer.highestOneBit(shareBytes / 2)));

@@ -7,6 +7,7 @@ import io.spongepool.protocol.WireText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 
 /**
@@ -15,7 +16,7 @@ import java.nio.file.Path;
  * session's lock. See journal/client-transport.md.
  */
 final class SharedMemorySetup {
-    private static final long THRESHOLD_BYTES = Long.getLong("spongepool.experiment.threshold", 16 << 20);
+    private static final long THRESHOLD_BYTES = 16 << 20;
 
     private final NodeConnection connection;
     private final BufferPool appendPool;
@@ -55,7 +56,7 @@ final class SharedMemorySetup {
                     ProtocolLimits.APPEND_AREA_BYTES));
             readPool.setSharedArea(readArea);
             return true;
-        } catch (IOException e) {
+        } catch (IOException | InvalidPathException e) {
             System.getLogger(SharedMemorySetup.class.getName())
                     .log(
                             System.Logger.Level.DEBUG,

@@ -45,7 +45,7 @@ public final class SpillFile {
             if (state != State.CREATED) {
                 throw new IOException("The output stream of " + this + " was already opened");
             }
-            state = State.WRITING;
+            setState(State.WRITING);
             return new SpillOutputStream(this);
         } finally {
             session.lock.unlock();
@@ -86,7 +86,7 @@ public final class SpillFile {
             if (state == State.DELETED || !session.connection.isUsable()) {
                 return;
             }
-            state = State.DELETED;
+            setState(State.DELETED);
             for (BufferPool.Holder holder : new ArrayList<>(bufferHolders)) {
                 holder.evictBuffers();
             }
@@ -104,6 +104,11 @@ public final class SpillFile {
     @Override
     public String toString() {
         return "spill file " + id;
+    }
+
+    void setState(State newState) {
+        session.openWriterCount += (newState == State.WRITING ? 1 : 0) - (state == State.WRITING ? 1 : 0);
+        state = newState;
     }
 
     void checkUsable() throws IOException {

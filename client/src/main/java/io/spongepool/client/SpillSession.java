@@ -8,11 +8,10 @@ import io.spongepool.protocol.SessionReply;
 import io.spongepool.protocol.SessionRequest;
 import io.spongepool.protocol.TierBytes;
 import java.io.Closeable;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -32,6 +31,7 @@ public final class SpillSession implements Closeable {
     final BlockFormat blockFormat;
     final BufferPool appendPool = new BufferPool(APPEND_POOL_BYTES);
     final BufferPool readPool = new BufferPool(ProtocolLimits.READ_AREA_BYTES);
+    int openWriterCount;
     long acknowledgedBytes;
     long readBytes;
 
@@ -67,16 +67,11 @@ public final class SpillSession implements Closeable {
      * @throws NodeUnavailableException at once if no node listens, or after 5 seconds if it does not answer
      */
     public static SpillSession open(Path socket, String taskName) throws IOException {
-        ByteBuffer random;
-        // SecureRandom reads the same device, but loading its providers is slow in a cold JVM.
-        try (InputStream device = new FileInputStream("/dev/urandom")) {
-            byte[] bytes = new byte[4 * Long.BYTES];
-            random = ByteBuffer.wrap(bytes, 0, device.readNBytes(bytes, 0, bytes.length));
-        }
-        SessionId id = new SessionId(random.getLong(), random.getLong());
+        SecureRandom random = new SecureRandom();
+        SessionId id = new SessionId(random.nextLong(), random.nextLong());
         String containerId = Objects.requireNonNullElse(System.getenv("CONTAINER_ID"), "");
         SpillSession session = new SpillSession(
-                socket, new SessionRequest(id, random.getLong(), random.getLong(), taskName, containerId));
+                socket, new SessionRequest(id, random.nextLong(), random.nextLong(), taskName, containerId));
         session.registerWithNode();
         return session;
     }
@@ -143,13 +138,9 @@ public final class SpillSession implements Closeable {
             SessionReply reply =
                     SessionReply.decode(connection.awaitReply(new Request(MessageType.OPEN_SESSION, identity)));
             connection.setTimeoutMillis(REATTACH_TIMEOUT_MILLIS);
-            // Not a lambda, whose bootstrap is slow in a cold JVM.
-            connection.enableReattachment(new NodeConnection.Reattachment() {
-                @Override
-                public Request prepareReattachment() {
-                    sharedMemory.unmapAreas();
-                    return new Request(MessageType.ATTACH_SESSION, identity);
-                }
+            connection.enableReattachment(() -> {
+                sharedMemory.unmapAreas();
+                return new Request(MessageType.ATTACH_SESSION, identity);
             });
             if (!reply.processVisible()) {
                 SessionMaintenance.keepAttached(connection);

@@ -10,6 +10,8 @@ import io.spongepool.protocol.ProtocolVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +47,28 @@ class SpillSessionTest {
         assertThat(node.listRequestTypes())
                 .containsExactly(
                         MessageType.OPEN_SESSION, MessageType.APPEND, MessageType.READ, MessageType.CLOSE_SESSION);
+    }
+
+    @Test
+    void batchesRecordsOfManyWriters() throws IOException {
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            List<SpillOutputStream> outputs = openWriters(session, 500);
+            for (int index = 0; index < 20 * outputs.size(); index++) {
+                outputs.get(index % outputs.size()).write(expected, 0, 1000);
+            }
+        }
+        assertThat(node.requests)
+                .filteredOn(request -> request.type() == MessageType.APPEND)
+                .hasSize(500)
+                .allMatch(append -> append.length() == 16 << 10);
+    }
+
+    @Test
+    void enlargesAppendsOfOnlyActiveWriter() throws IOException {
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            openWriters(session, 5000).get(0).write(new byte[1_000_000]);
+        }
+        assertThat(node.listRequestTypes()).hasSizeLessThan(20);
     }
 
     @Test
@@ -114,6 +138,14 @@ class SpillSessionTest {
             output.write(expected);
         }
         return file;
+    }
+
+    private static List<SpillOutputStream> openWriters(SpillSession session, int count) throws IOException {
+        List<SpillOutputStream> outputs = new ArrayList<>();
+        while (outputs.size() < count) {
+            outputs.add(session.createFile().openOutputStream());
+        }
+        return outputs;
     }
 
     private static void assertMismatch(SpillInputStream input, int length, int expectedPosition) {
