@@ -15,7 +15,7 @@ class ProcfsProcessMonitorTest {
     private final ProcfsProcessMonitor monitor = new ProcfsProcessMonitor();
 
     @Test
-    void identifiesProcessByIdAndStartTime(@TempDir Path directory) throws IOException {
+    void identifiesProcessByIdAndStartTime(@TempDir Path directory) throws IOException, InterruptedException {
         Path program = Files.createSymbolicLink(directory.resolve("a) Z 1 (b"), Path.of("/bin/bash"));
         Process process = new ProcessBuilder(program.toString()).start();
         long startTime = ProcfsProcessMonitor.readStartTime(process.pid());
@@ -26,7 +26,7 @@ class ProcfsProcessMonitorTest {
             assertThat(monitor.isAlive(process.pid(), startTime)).isTrue();
             assertThat(monitor.isAlive(process.pid(), startTime + 1)).isFalse();
         } finally {
-            process.destroyForcibly().onExit().join();
+            process.destroyForcibly().waitFor();
         }
         assertThat(monitor.isAlive(process.pid(), startTime)).isFalse();
     }

@@ -102,7 +102,9 @@ class UnixUserTest {
             }
             assertThat(TaskProcess.finishTask(holder)).isEqualTo("succeeded");
         } finally {
-            processes.forEach(process -> process.destroyForcibly().onExit().join());
+            for (Process process : processes) {
+                process.destroyForcibly().waitFor();
+            }
         }
     }
 
