@@ -70,6 +70,17 @@
 
   <build>
     <plugins>
+      <!-- The Pig agent's tests use the YARN fixtures. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <!-- The second Hadoop version on which the tests run jobs. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -17,6 +17,18 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-hadoop</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-hadoop</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.pig</groupId>
       <artifactId>pig</artifactId>
       <version>0.18.0</version>
@@ -30,7 +42,7 @@
     </dependency>
     <dependency>
       <groupId>org.apache.hadoop</groupId>
-      <artifactId>hadoop-client</artifactId>
+      <artifactId>hadoop-minicluster</artifactId>
       <version>3.4.3</version>
       <scope>test</scope>
     </dependency>

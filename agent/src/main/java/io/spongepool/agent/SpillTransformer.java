@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
 import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,28 @@ public final class SpillTransformer implements ClassFileTransformer {
      * @param engineLoader the loader of the hooks, which must also be the engine's because they call each other
      * @param warnings a stream and not a logger, because initializing a logger during class loading can deadlock
      */
-    public SpillTransformer(RewritePlan plan, ClassLoader engineLoader, PrintStream warnings) {
+    SpillTransformer(RewritePlan plan, ClassLoader engineLoader, PrintStream warnings) {
         this.plan = plan;
         this.engineLoader = engineLoader;
         this.warnings = warnings;
+    }
+
+    /**
+     * Registers a transformer, and removes it once a background thread has loaded the plan's classes. That keeps the
+     * checks off the engine's start-up path, and spares its other classes a callback each (journal/engine-agents.md).
+     */
+    public static void installPlan(RewritePlan plan, Instrumentation instrumentation) {
+        SpillTransformer transformer = new SpillTransformer(plan, ClassLoader.getSystemClassLoader(), System.err);
+        instrumentation.addTransformer(transformer);
+        Thread loaderThread = new Thread(
+                () -> {
+                    if (transformer.tryLoadAllClasses()) {
+                        instrumentation.removeTransformer(transformer);
+                    }
+                },
+                "spongepool-agent");
+        loaderThread.setDaemon(true);
+        loaderThread.start();
     }
 
     @Override
@@ -43,6 +62,18 @@ public final class SpillTransformer implements ClassFileTransformer {
             return null;
         }
         return isPlanMatching() ? ClassRewriter.rewriteClass(plan, classFile) : null;
+    }
+
+    private boolean tryLoadAllClasses() {
+        try {
+            for (String className : plan.sitesByClass().keySet()) {
+                Class.forName(className.replace('/', '.'), false, engineLoader);
+            }
+            return true;
+        } catch (ClassNotFoundException | LinkageError e) {
+            // This JVM may not run the engine. If it does, transform() reports the mismatch.
+            return false;
+        }
     }
 
     private synchronized boolean isPlanMatching() {

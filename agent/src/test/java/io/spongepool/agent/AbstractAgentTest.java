@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -24,7 +24,6 @@ public abstract class AbstractAgentTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
 
-    @AutoClose
     private LocalCluster cluster;
 
     /** Starts a job that spills about 100 MB and reaches the barrier when it starts to read them. */
@@ -51,6 +50,11 @@ public abstract class AbstractAgentTest {
                 .setting(0, "staging.size", "16m")
                 .setting(0, "read-buffer.size", "16m")
                 .start();
+    }
+
+    @AfterEach
+    protected void stopCluster() throws IOException {
+        cluster.close();
     }
 
     @Test

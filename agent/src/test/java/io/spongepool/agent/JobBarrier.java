@@ -22,11 +22,11 @@ public final class JobBarrier {
         }
     }
 
-    static boolean isReached(Path directory) {
+    public static boolean isReached(Path directory) {
         return Files.exists(directory.resolve("barrier-reached"));
     }
 
-    static void releaseTasks(Path directory) throws IOException {
+    public static void releaseTasks(Path directory) throws IOException {
         Files.createFile(directory.resolve("barrier-released"));
     }
 }

@@ -38,7 +38,7 @@ public final class PigAgent {
 
     public static void premain(@Nullable String argument, Instrumentation instrumentation) {
         PigHooks.setSocket(argument);
-        instrumentation.addTransformer(new SpillTransformer(PLAN, ClassLoader.getSystemClassLoader(), System.err));
+        SpillTransformer.installPlan(PLAN, instrumentation);
     }
 
     static boolean hasRewrittenIterator(Class<?> type) {

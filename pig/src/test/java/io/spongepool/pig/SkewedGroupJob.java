@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Properties;
-import org.apache.pig.ExecType;
 import org.apache.pig.PigServer;
 import org.apache.pig.data.Tuple;
 
@@ -26,8 +25,9 @@ public final class SkewedGroupJob {
         properties.setProperty("hadoop.tmp.dir", workDirectory);
         properties.setProperty("pig.temp.dir", workDirectory);
         properties.setProperty("mapreduce.jobtracker.staging.root.dir", workDirectory);
+        properties.setProperty("exectype", "local");
         properties.putAll(System.getProperties());
-        PigServer pig = new PigServer(ExecType.LOCAL, properties);
+        PigServer pig = new PigServer(properties);
         pig.registerQuery("""
                 DEFINE Digest io.spongepool.pig.DigestFunction('%s');
                 keys = LOAD '%s' AS (shop:int, id:long);

@@ -88,7 +88,7 @@ public final class SparkAgent {
 
     public static void premain(@Nullable String argument, Instrumentation instrumentation) {
         socket = argument;
-        instrumentation.addTransformer(new SpillTransformer(PLAN, ClassLoader.getSystemClassLoader(), System.err));
+        SpillTransformer.installPlan(PLAN, instrumentation);
     }
 
     static @Nullable String getSocket() {
