@@ -1,0 +1,43 @@
+# Simulator: its checks, and the bugs that it found
+
+## Problem
+
+A simulator that passes proves little if its checks cannot fail. The first version (a3d391a) judged mostly by what tasks
+saw, and failed 9 of 40,000 seeds. A review found what it could not see:
+
+| Gap | Why it hid bugs | Now |
+|---|---|---|
+| P1 only at reads | Parity hides one dropped copy | Every free on a holder is compared with the owners' logs |
+| P2 off after any bit flip | Any wrong byte then passed as corruption | Flips are symbolic terms; without them a read must be exact |
+| P4 off under any fault or message loss | That is most of the simulated time | Only faulty nodes are left out |
+| P5 only after the last task | Lease expiry hides orphans | 60 s after each file's end, while leases are renewed |
+| Crashes only between events | No crash between a send and its log record | Crash points at each log append and send |
+| Pools too small to reach the backing limit | The 120 s deadline was never close | `DiskBackingTest` |
+
+## Bugs in the core
+
+Each numbered bug has a directed test, which was also run against the core without the fix and failed there.
+
+| | Promise | Cause | Fix |
+|---|---|---|---|
+| 1 | P1; 7 of the 9 failures | A get that timed out counted as proof of a loss if its holder answered other requests. One failed holder and a few lost messages failed a read. | 3060128: only damage, or a lease of silence, is conclusive |
+| 2 | P4; found among the other 2 | 6 ms after a cold start, the sweep asked a tracker that had not heard from everyone. A lost probe also counted as "full". | 3ae8395: refuse only after a conclusive sweep. The first refusal after a start takes about 2 s longer, or up to 35 s without a tracker |
+| 3 | P4; seed 946 with the stricter check | A lender evicted owner-backed chunks to its own disk, and the owner kept their backing reserved until the delete. | 8688800: the renewal's digest covers the backing |
+| 4 | P1; 2 seeds below 40,000 | A refactoring moved the verification of an old disk into a class that nothing created. The next failure lost data. The 500 quick seeds passed. | 12cc16b |
+| 5 | P4; 2 seeds below 40,000 | The sweep subtracted unanswered puts from the space that a holder had just reported. | dead244 |
+
+The first guess for bug 1 was the owner's own partition; the trace showed none. For bug 3, a new "evicted" message would
+have needed acknowledgments and retries, while the digest repairs itself after a lost message or a restart.
+
+## Failures that were not bugs in the core
+
+- Seed 7910, P5: a task ended, and less than 30 s later its machine rebooted with the chunks not yet freed. They stayed for a
+  whole lease from the reboot. The deadline now restarts at an owner's fault. A task whose process is not visible can thus
+  leave chunks for 20 + 45 s.
+- A rebooted lender seemed to miss the reclaim deadline. It had forgotten the operator's command and was lending again.
+
+## Scale
+
+500 machines did not finish in 280 s, and the guess was a hot spot in the core. The profile was flat: the largest part,
+a third, was `Owner.makeProgress`. 100 machines cost 95 CPU seconds for about 450 simulated seconds, which is 0.2% of a core
+per node. The run needs 11 minutes because it is that large; nothing in the core was changed for it.
