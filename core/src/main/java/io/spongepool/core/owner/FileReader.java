@@ -118,15 +118,17 @@ final class FileReader {
             return;
         }
         ReadCache.Extent extent = cache.findExtent(chunk.file, part.getFileStart());
-        if (extent != null) {
-            cache.consume(extent, part, callback);
-        } else if (chunk.isInLocalMemory()) {
-            fetcher.fetch(part, RangeFetcher.Mode.READ, callback);
-        } else {
+        if (extent == null && !chunk.isInLocalMemory()) {
             long end = mode == ReadMode.SEQUENTIAL
                     ? getPieceEnd(chunk, part.getFileEnd() - 1, getPieceBytes())
                     : part.getFileEnd();
-            cache.consume(loadExtent(clipRange(chunk.file, part.getFileStart(), end)), part, callback);
+            extent = loadExtent(clipRange(chunk.file, part.getFileStart(), end));
+        }
+        // An earlier part of the same read may have replaced the extents by which this part was cut.
+        if (extent != null && extent.range.getFileEnd() >= part.getFileEnd()) {
+            cache.consume(extent, part, callback);
+        } else {
+            fetcher.fetch(part, RangeFetcher.Mode.READ, callback);
         }
     }
 
