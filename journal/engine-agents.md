@@ -1,0 +1,45 @@
+# Redirecting the spills of Spark and Pig
+
+## Problem
+
+Both engines open spill files with `FileInputStream` and `FileOutputStream` and pass them around as `java.io.File`.
+Spark has no plug-in point for that. Pig has `BagFactory`, but its operators bypass it by default.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Spark: a `DiskBlockObjectWriter` subclass | Not built. It repeats Spark's commit, checksum and metrics logic for each version, and the RDD and shuffle readers would still need rewriting |
+| Pig: a `BagFactory` with three bag classes | Not built. It needs five settings, two of them JVM options, so it is no simpler to deploy than an agent. `pig.cachedbag.type=default` makes the combiner's bag unspillable, and `POMergeCogroup` and `POPartialAgg` construct their bags directly |
+| Replace the stream constructors by hooks that return subclasses | Chosen. One module serves both engines, and their sorting, compression, encryption and metrics run unchanged |
+
+On a job with SQL, RDD and shuffle-write spills, the bytes in Spongepool equal `diskBytesSpilled` exactly, with and
+without the agent, on Spark 3.5.10 and 4.3.0.
+
+## Cost for a job that never spills
+
+Mean run time of the `no-spill` job. The two sides of each pair ran at the same time, because other work kept the
+32-core machine at a load average of 50 to 110. Single pairs differ by up to 7% in the second row, so differences of
+1% are noise.
+
+| Design | Pig: stock, agent | Spark: stock, agent |
+|---|---|---|
+| The transformer stays registered and checks on the engine's thread (42b5019) | 7.52 s, 7.89 s: +5.0% (8 pairs) | 22.35 s, 22.48 s: +0.6% (8 pairs) |
+| A background thread checks and loads the classes, then removes the transformer (40b531e) | 6.63 s, 6.60 s: -0.6% (14 pairs) | 16.38 s, 16.28 s: -0.6% (6 pairs) |
+
+The Pig job used G1 in the first row and, like Pig's own tasks, the parallel collector in the second.
+
+## Wrong guesses and traps
+
+- **A lost spill reached Spark's driver as `UnknownReason`.** The exception's cause was a client class, which a driver
+  without the agent cannot deserialize. Only a test with a separate executor process showed it. The agent now throws a
+  plain `IOException` that quotes the cause.
+- **Both engines treat `EOFException` as the end of a spill, and both ignore a failed `close()`.** Either would turn
+  lost data into a shorter result. So no failure is an `EOFException`, and a write failure is thrown again on read.
+- **A task completion listener is too early to end the session.** Listeners run in reverse order of registration, so
+  one added at the first spill runs before others that may still read. The agent ends the session in `Task.run`.
+- **Pig retries a failed spill for every added tuple**, and sorts the bag each time. After one write failure, new files
+  therefore go to local disk.
+- **The node counted 0.097% more bytes than Spark.** That looked like an unreported spill, and was the client's checksums.
+- **The first plans matched neither engine**: Pig reads in inner classes, and `BytesToBytesMap` logs a file's absolute
+  path. Both times the check disabled the agent and named the difference, and the jobs ran on local disk.
