@@ -21,11 +21,14 @@ Each numbered bug has a directed test, which was also run against the core witho
 | | Promise | Cause | Fix |
 |---|---|---|---|
 | 1 | P1; 7 of the 9 failures | A get that timed out counted as proof of a loss if its holder answered other requests. One failed holder and a few lost messages failed a read. | 3060128: only damage, or a lease of silence, is conclusive |
-| 2 | P4; found among the other 2 | 6 ms after a cold start, the sweep asked a tracker that had not heard from everyone. A lost probe also counted as "full". | 3ae8395: refuse only after a conclusive sweep. The first refusal after a start takes about 2 s longer, or up to 35 s without a tracker |
+| 2 | P4; the other 2 | 6 ms after a cold start, the sweep asked a tracker that had not heard from everyone. A lost probe also counted as "full". | 3ae8395: refuse only after a conclusive sweep. The first refusal after a start takes about 2 s longer, or up to 35 s without a tracker |
 | 3 | P4; seed 946 with the stricter check | A lender evicted owner-backed chunks to its own disk, and the owner kept their backing reserved until the delete. | 8688800: the renewal's digest covers the backing |
 | 4 | P1; 2 seeds below 40,000 | A refactoring moved the verification of an old disk into a class that nothing created. The next failure lost data. The 500 quick seeds passed. | 12cc16b |
 | 5 | P4; 2 seeds below 40,000 | The sweep subtracted unanswered puts from the space that a holder had just reported. | dead244 |
 | 6 | Exception on the core executor; seed 90512, the only failure of the first 100,000 | A read was cut into parts along the cached extents. Loading one part evicted an extent, and a later part reached past the end of its replacement. | d935748: such a part bypasses the cache |
+
+With all six fixes (d935748), seeds 0 to 99,999 pass, in 6 minutes on 10 cores. The scale and herd figures were taken
+after fix 2.
 
 The first guess for bug 1 was the owner's own partition; the trace showed none. For bug 3, a new "evicted" message would
 have needed acknowledgments and retries, while the digest repairs itself after a lost message or a restart.
