@@ -60,7 +60,10 @@ final class Workspace {
     private void close() {
         closed = true;
         synchronized (this) {
-            processes.forEach(process -> process.destroyForcibly().onExit().join());
+            // For a process that has exited, onExit() may wait for a new process with the same id.
+            processes.stream()
+                    .filter(Process::isAlive)
+                    .forEach(process -> process.destroyForcibly().onExit().join());
             try {
                 if (cluster != null) {
                     cluster.close();

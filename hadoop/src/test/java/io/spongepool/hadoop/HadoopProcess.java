@@ -76,6 +76,10 @@ final class HadoopProcess implements AutoCloseable {
 
     @Override
     public void close() {
+        // The id of a process that has exited may have been reused.
+        if (!process.isAlive()) {
+            return;
+        }
         List<ProcessHandle> descendants = process.descendants().toList();
         process.destroyForcibly().onExit().join();
         descendants.forEach(ProcessHandle::destroyForcibly);
