@@ -110,8 +110,8 @@ final class BufferPool {
 
     void moveToPrivateMemory(TransferBuffer buffer) {
         if (buffer.shared) {
-            buffer.bytes =
-                    slicePrivateMemory(buffer.poolOffset, buffer.capacity).put(0, buffer.bytes, 0, buffer.capacity);
+            buffer.bytes = slicePrivateMemory(buffer.poolOffset, buffer.capacity)
+                    .put(0, buffer.bytes, 0, buffer.accessibleBytes);
             buffer.shared = false;
         }
     }

@@ -130,6 +130,7 @@ final class ReadPipeline implements BufferPool.Holder {
         if (buffer == null) {
             return false;
         }
+        buffer.accessibleBytes = 0;
         ReadRequest read = new ReadRequest(!reads.isEmpty());
         read.flags = flags;
         read.fileId = file.id;
@@ -210,6 +211,8 @@ final class ReadPipeline implements BufferPool.Holder {
         void onComplete() {
             if (discarded) {
                 requireNonNull(buffer).pool.releaseBuffer(buffer);
+            } else if (failure == null) {
+                requireNonNull(buffer).accessibleBytes = length;
             }
         }
     }

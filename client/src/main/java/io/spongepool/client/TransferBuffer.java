@@ -10,10 +10,17 @@ final class TransferBuffer {
     ByteBuffer bytes;
     boolean shared;
 
+    /**
+     * The length of the prefix that may be accessed. The node allocates pages of the read area only to fill them, and
+     * on a full tmpfs even a read of any other page raises SIGBUS.
+     */
+    int accessibleBytes;
+
     TransferBuffer(BufferPool pool, int poolOffset, ByteBuffer bytes, boolean shared) {
         this.pool = pool;
         this.poolOffset = poolOffset;
         this.capacity = bytes.capacity();
+        this.accessibleBytes = capacity;
         this.bytes = bytes;
         this.shared = shared;
     }

@@ -2,18 +2,21 @@ package io.spongepool.client;
 
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.SessionReply;
 import io.spongepool.protocol.TierBytes;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,9 +28,13 @@ final class MockNode implements Closeable {
     final List<FrameHeader> requests = new CopyOnWriteArrayList<>();
     volatile ByteBuffer preamble = ProtocolVersion.encodePreamble();
     volatile boolean processVisible = true;
+    volatile boolean disconnectsOnNextSharedRead;
 
     /** Returns the offset from which a read is served. */
     volatile Function<FrameHeader, Long> offsetSelector = FrameHeader::offset;
+
+    /** Offers a read area whose pages raise SIGBUS, as unallocated pages of a full tmpfs do. */
+    volatile boolean offersUnbackedReadArea;
 
     private final ByteBuffer storedBytes = ByteBuffer.allocate(1 << 20);
 
@@ -38,6 +45,10 @@ final class MockNode implements Closeable {
         socket = directory.resolve("node.sock");
         listener.bind(UnixDomainSocketAddress.of(socket));
         new Thread(this::acceptConnections).start();
+    }
+
+    static boolean isSharedRead(FrameHeader request) {
+        return request.type() == MessageType.READ && request.hasFlag(FrameHeader.SHARED);
     }
 
     void flipBit(int offset) {
@@ -79,16 +90,33 @@ final class MockNode implements Closeable {
     private void serveRequest(FrameHeader request) throws IOException {
         ByteBuffer body = receiveBytes(request.bodyLength());
         requests.add(request);
+        if (disconnectsOnNextSharedRead && isSharedRead(request)) {
+            disconnectsOnNextSharedRead = false;
+            closeConnection();
+        }
         if (request.type() == MessageType.APPEND) {
             storedBytes.put((int) request.offset(), body, 0, body.remaining());
         }
         ByteBuffer reply = request.type() == MessageType.READ
                 ? storedBytes.slice(offsetSelector.apply(request).intValue(), request.length())
                 : new SessionReply(TierBytes.ZERO, processVisible).encode();
+        if (offersUnbackedReadArea && request.type() == MessageType.CREATE_SHARED_MEMORY) {
+            setAreaLength(".append", ProtocolLimits.APPEND_AREA_BYTES);
+            setAreaLength(".read", ProtocolLimits.READ_AREA_BYTES);
+            reply = StandardCharsets.UTF_8.encode(socket.toString());
+        } else if (offersUnbackedReadArea && request.type() == MessageType.CONFIRM_SHARED_MEMORY) {
+            setAreaLength(".read", 0);
+        }
         connection.write(FrameHeader.createReply(MessageType.SUCCESS, 0, reply.remaining(), request.requestId())
                 .encode(ByteBuffer.allocate(FrameHeader.BYTES))
                 .flip());
         connection.write(reply);
+    }
+
+    private void setAreaLength(String suffix, int length) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(socket + suffix, "rw")) {
+            file.setLength(length);
+        }
     }
 
     private ByteBuffer receiveBytes(int count) throws IOException {

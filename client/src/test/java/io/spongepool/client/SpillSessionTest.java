@@ -102,6 +102,21 @@ class SpillSessionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverAccessesReadAreaPagesThatNodeHasNotFilled(boolean reconnects) throws IOException {
+        node.offersUnbackedReadArea = true;
+        node.disconnectsOnNextSharedRead = reconnects;
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            SpillFile file = writeFile(session);
+            for (long readBytes = 0; readBytes < 17 << 20; readBytes += expected.length) {
+                assertThat(file.openInputStream().readAllBytes()).isEqualTo(expected);
+            }
+        }
+        assertThat(node.requests).anyMatch(MockNode::isSharedRead);
+        assertThat(node.listRequestTypes().contains(MessageType.ATTACH_SESSION)).isEqualTo(reconnects);
+    }
+
     @Test
     void reportsVersionMismatch() {
         node.preamble = ProtocolVersion.encodePreamble().putChar(4, (char) 7).putChar(6, (char) 9);
