@@ -29,6 +29,20 @@ Mean run time of the `no-spill` job. The two sides of each pair ran at the same 
 
 The Pig job used G1 in the first row and, like Pig's own tasks, the parallel collector in the second.
 
+## First job timings
+
+One run each of `idle-disk` at a reduced size, at a load average of 50 to 75, so these are rough.
+
+| Job | Spilled | Disk | Spongepool | RAM disk | Blocked in the client |
+|---|---|---|---|---|---|
+| Spark, 3,000,000 rows | 2.5 GB | 43.4 s | 25.7 s | 25.0 s | 3.2 s |
+| Pig, 600,000 rows | 2.0 GB | 26.9 s | 25.3 s | 20.7 s | 4.7 s |
+
+The RAM disk bounds the cut at 42% for Spark and 23% for Pig: the rest is start-up and computation. Pig's distance to the
+RAM disk equals its time blocked in the client, of which the link explains about 3 s. Pig writes each sorted run on the
+task's thread, so that time does not overlap with computation. In an earlier Pig run of 1,000,000 rows, at a load average
+over 100 and on nodes without warm-up, Spongepool was slower than disk (over 60 s against under 60 s; 17.7 s blocked).
+
 ## Wrong guesses and traps
 
 - **A lost spill reached Spark's driver as `UnknownReason`.** The exception's cause was a client class, which a driver
