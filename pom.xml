@@ -14,6 +14,7 @@
     <module>core</module>
     <module>node</module>
     <module>cluster</module>
+    <module>cli</module>
     <module>hadoop</module>
     <module>demo</module>
     <module>agent</module>
@@ -22,7 +23,6 @@
     <module>spark</module>
     <module>pig</module>
     <module>simulator</module>
-    <module>cli</module>
     <module>bench</module>
     <module>dist</module>
     <module>system-tests</module>
