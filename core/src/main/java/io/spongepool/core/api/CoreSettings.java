@@ -34,7 +34,7 @@ public interface CoreSettings {
 
     /** Returns the budget for fetched and prefetched bytes. */
     default long getReadBufferBytes() {
-        return 256L << 20;
+        return 128L << 20;
     }
 
     /** Returns the budget for chunks that this node has received as a holder and not yet stored. */

@@ -19,7 +19,7 @@ final class FileReader {
     private static final long MAX_PREFETCH_CHUNKS = 48;
     private static final int INITIAL_PREFETCH_CHUNKS = 2;
     private static final int PREFETCH_GROWTH_FACTOR = 4;
-    private static final int PREFETCHED_FILES_PER_OPEN = 16;
+    private static final int PREFETCHED_FILES_PER_OPEN = 64;
     private static final int MIN_HEAD_BYTES = 32 << 10;
 
     /** The sequential access to one file. */
@@ -190,13 +190,14 @@ final class FileReader {
     private void prefetchUnreadFiles(OwnedFile openedFile) {
         Set<OwnedFile> files = openedFile.session.unreadFiles;
         files.remove(openedFile);
-        long budgetBytes = context.settings.getReadBufferBytes() / 2;
+        long budgetBytes = context.settings.getReadBufferBytes() / 4;
+        if (cache.getUsedBytes() >= budgetBytes) {
+            return;
+        }
         long headBytes = Math.min(
                 INITIAL_PREFETCH_CHUNKS * (long) context.settings.getChunkBytes(),
                 Long.highestOneBit(Math.max(MIN_HEAD_BYTES, budgetBytes / (files.size() + cursors.size() + 1))));
-        for (int count = 0;
-                count < PREFETCHED_FILES_PER_OPEN && !files.isEmpty() && cache.getUsedBytes() < budgetBytes;
-                count++) {
+        for (int count = 0; count < PREFETCHED_FILES_PER_OPEN && !files.isEmpty(); count++) {
             OwnedFile file = files.iterator().next();
             files.remove(file);
             prefetchRange(file, 0, headBytes, headBytes);

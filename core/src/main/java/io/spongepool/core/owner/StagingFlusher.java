@@ -2,6 +2,8 @@ package io.spongepool.core.owner;
 
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
 import io.spongepool.core.log.Location;
@@ -15,6 +17,8 @@ import java.util.Set;
 
 /** Empties staging: takes ready chunks from sessions and files in turn, and starts their moves. */
 final class StagingFlusher {
+    private static final long MAX_BATCH_DELAY_NANOS = 20 * Durations.MILLISECOND;
+
     private final NodeContext context;
     private final CopyLedger ledger;
     private final WorkingSet workingSet;
@@ -26,6 +30,8 @@ final class StagingFlusher {
     /** The ready chunks that make a file flushable: a full stripe, if staging holds a few of those. */
     private final int flushChunkCount;
 
+    private final ByteCounter flushingBytes = new ByteCounter("placements");
+    private long lastFlushNanos = Durations.NEVER;
     private int placementCount;
     private int unplaceableSlotBytes;
 
@@ -72,6 +78,13 @@ final class StagingFlusher {
 
     /** Starts the placements that have room. Under {@code pressure}, partial stripes are flushed too. */
     void flush(boolean pressure) {
+        // Tiny files are placed in batches, which share thread wake-ups and socket writes.
+        if (!pressure
+                && ledger.stagedBytes.get() - flushingBytes.get() < context.settings.getChunkBytes()
+                && context.getNanos() - lastFlushNanos < MAX_BATCH_DELAY_NANOS) {
+            return;
+        }
+        lastFlushNanos = context.getNanos();
         flushReadyFiles();
         while (pressure && forcePartialStripes()) {
             flushReadyFiles();
@@ -215,9 +228,11 @@ final class StagingFlusher {
         }
         long stagedBytes = totalCapacity;
         placementCount++;
+        flushingBytes.add(stagedBytes);
         file.session.flushingBytes.add(stagedBytes);
         Runnable finish = () -> {
             placementCount--;
+            flushingBytes.subtract(stagedBytes);
             file.session.flushingBytes.subtract(stagedBytes);
             onFinish.run();
             progress.request();

@@ -19,6 +19,13 @@ final class WorkingSet {
     /** Samples add no holder once this multiple of the set's size has chunks, which bounds leases and connections. */
     private static final int MAX_HOLDER_FACTOR = 4;
 
+    /** Each replacement costs a TLS handshake, and at the peak most hints of free memory are already stale. */
+    private static final int MAX_REPLACEMENTS_PER_SAMPLE = 1;
+
+    /** A candidate with this much free memory is exempt from that limit. */
+    private static final long AMPLE_CHUNK_COUNT = 128;
+
+    private static final long START_UP_NANOS = 20 * Durations.SECOND;
     private static final long ACTIVE_NANOS = Durations.SECOND;
     private static final long ROTATION_INTERVAL_NANOS = 10 * Durations.SECOND;
     private static final long FULL_PROBE_INTERVAL_NANOS = 300 * Durations.MILLISECOND;
@@ -110,6 +117,7 @@ final class WorkingSet {
         int maxHolderCount = MAX_HOLDER_FACTOR * context.settings.getWorkingSetSize();
         long maxHintAgeNanos = 2 * context.settings.getReportInterval().toNanos();
         int holderCount = holders.getHolders().size();
+        int replacementCount = 0;
         for (Member member : sample) {
             boolean known = holders.contains(member.node());
             if (!known && holderCount >= maxHolderCount) {
@@ -119,8 +127,14 @@ final class WorkingSet {
             if (context.getRunningNanos() - holder.lastReplyRunningNanos > maxHintAgeNanos) {
                 holder.load = withoutWindow(member.load());
             }
-            if (!holder.inWorkingSet && (offer(holder) || rotateIn(holder)) && !known) {
-                holderCount++;
+            boolean nearlyFull =
+                    holder.getFreeMemoryBytes(false) < AMPLE_CHUNK_COUNT * context.settings.getChunkBytes();
+            boolean limited = members.size() >= context.settings.getWorkingSetSize() && isActive() && nearlyFull;
+            if (!holder.inWorkingSet
+                    && (!limited || replacementCount < MAX_REPLACEMENTS_PER_SAMPLE)
+                    && (offer(holder) || rotateIn(holder))) {
+                holderCount += known ? 0 : 1;
+                replacementCount += limited ? 1 : 0;
             }
         }
     }
@@ -174,10 +188,12 @@ final class WorkingSet {
     }
 
     private boolean rotateIn(RemoteHolder candidate) {
-        if (context.getRunningNanos() - lastRotationNanos < ROTATION_INTERVAL_NANOS && isActive()) {
+        // A new node follows every sample, or all nodes that start together would keep the earliest members.
+        if (context.getRunningNanos() - lastRotationNanos < ROTATION_INTERVAL_NANOS
+                && (isActive() || context.getRunningNanos() > START_UP_NANOS)) {
             return false;
         }
-        // An idle owner follows every sample, or all nodes that start together would keep the earliest members.
+
         int index = context.environment.random().nextInt(members.size());
         RemoteHolder member = members.get(index);
         if (getOffer(candidate).compareTo(getOffer(member)) < 0 || (!isActive() && !member.copies.isEmpty())) {
