@@ -48,6 +48,24 @@ class InterleavingTest {
     }
 
     @Test
+    void readWaitsForBusyHoldersAndRepairsNothing() {
+        writeFileOnNewCluster(5);
+        SimulatedNode owner = nodes.get(0);
+        network.interceptor = (receiver, message, delivery) -> {
+            if (message instanceof PeerMessage.Get get) {
+                PeerMessage reply = new PeerMessage.GetFailure(
+                        get.requestId(), receiver.getStatus().summary().load(), PeerMessage.GetError.BUSY);
+                owner.execute(core -> core.getPeerListener().onMessage(receiver.info, reply));
+            } else {
+                delivery.run();
+            }
+        };
+        queue.schedule(2 * SECOND, this::stopWithholding);
+        verifyFileAndCleanup();
+        assertThat(owner.getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isZero();
+    }
+
+    @Test
     void readFailsExplicitlyWhenAllHoldersAreDead() {
         writeFileOnNewCluster(5);
         nodes.subList(1, 5).forEach(InterleavingTest::killNode);

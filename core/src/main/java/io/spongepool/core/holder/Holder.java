@@ -94,7 +94,7 @@ public final class Holder {
         } else if (!copy.isOnDisk()) {
             serveGet(owner, get, copy, () -> {});
         } else if (diskReadBuffers.getWaiterCount() >= MAX_QUEUED_READS) {
-            sendGetFailure(owner, get, PeerMessage.GetError.RETRY);
+            sendGetFailure(owner, get, PeerMessage.GetError.BUSY);
         } else {
             int bytes = copy.state == HeldCopy.State.UNVERIFIED ? copy.length : get.length();
             diskReadBuffers.acquire(bytes, () -> serveGet(owner, get, copy, () -> diskReadBuffers.release(bytes)));

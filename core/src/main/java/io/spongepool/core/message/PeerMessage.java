@@ -48,7 +48,9 @@ public sealed interface PeerMessage {
         /** The holder does not have the copy and never will. */
         MISSING,
         /** The read failed and may succeed later. */
-        RETRY
+        RETRY,
+        /** The holder's queues are full, which says nothing about the copy. */
+        BUSY
     }
 
     /** Stores a copy, and starts a lease of {@code leaseMillis} if the owner has none. */

@@ -7,6 +7,7 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.PeerMessage.GetError;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -115,13 +116,14 @@ final class CopyReader {
                             callback.onSuccess(result.data());
                             return;
                         }
+                        GetError error = reply instanceof PeerMessage.GetFailure failure ? failure.error() : null;
                         String problem = UNREACHABLE;
-                        if (reply != null) {
+                        if (error == GetError.BUSY) {
+                            problem = "is overloaded";
+                        } else if (reply != null) {
                             reply.release();
                             ledger.markDamaged(range.chunk(), location);
-                            boolean missing = reply instanceof PeerMessage.GetFailure failure
-                                    && failure.error() == PeerMessage.GetError.MISSING;
-                            problem = missing ? "no longer has the chunk" : "cannot read the chunk";
+                            problem = error == GetError.MISSING ? "no longer has the chunk" : "cannot read the chunk";
                         }
                         callback.onFailure(createHolderFailure(holder, problem));
                     });

@@ -86,7 +86,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
         context.getCounter(PeerMetric.PEER_DROPPED_MESSAGES_TOTAL).increment();
         if (message instanceof PeerMessage.GetReply reply) {
             // Many owners can fill a holder's queues together; they should not wait for a timeout.
-            send(address, new PeerMessage.GetFailure(reply.requestId(), reply.load(), PeerMessage.GetError.RETRY));
+            send(address, new PeerMessage.GetFailure(reply.requestId(), reply.load(), PeerMessage.GetError.BUSY));
         }
     }
 

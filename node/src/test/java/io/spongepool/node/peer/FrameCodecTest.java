@@ -91,7 +91,7 @@ class FrameCodecTest {
                 }))
                 .isEqualTo("[[MEMORY, MEMORY_OWNER_BACKED, DISK], "
                         + "[STORED_IN_MEMORY, STORED_OWNER_BACKED, STORED_ON_DISK, BUSY, FULL], "
-                        + "[MISSING, RETRY], [ACTIVE, RECLAIMING, DRAINING, DRAINED]]");
+                        + "[MISSING, RETRY, BUSY], [ACTIVE, RECLAIMING, DRAINING, DRAINED]]");
     }
 
     @Test

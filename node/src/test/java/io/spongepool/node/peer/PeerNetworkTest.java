@@ -220,7 +220,9 @@ class PeerNetworkTest {
         payload.release();
         waitUntil(() -> owner.deliveries.size() == 200);
         owner.deliveries.forEach(delivery -> delivery.message().release());
-        assertThat(owner.deliveries).anyMatch(delivery -> delivery.message() instanceof PeerMessage.GetFailure);
+        assertThat(owner.deliveries)
+                .anyMatch(delivery -> delivery.message() instanceof PeerMessage.GetFailure failure
+                        && failure.error() == PeerMessage.GetError.BUSY);
     }
 
     @Test
