@@ -5,9 +5,5 @@ public enum Tier {
     LOCAL_MEMORY,
     REMOTE_MEMORY,
     LOCAL_DISK,
-    REMOTE_DISK;
-
-    public boolean isMemory() {
-        return this == LOCAL_MEMORY || this == REMOTE_MEMORY;
-    }
+    REMOTE_DISK
 }

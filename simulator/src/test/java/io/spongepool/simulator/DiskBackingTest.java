@@ -57,12 +57,12 @@ class DiskBackingTest {
         reclaimMemory(lenders);
         queue.runFor(SECOND);
         FaultInjector injector = new FaultInjector(queue, nodes, new PromiseChecker(nodes));
-        SimulatedNode victim = nodes.get(nodeIndex);
-        victim.faultyUntilNanos = Long.MAX_VALUE;
-        victim.excusedUntilNanos = fault.destroysLocalData() ? Long.MAX_VALUE : Durations.NEVER;
-        injector.setFault(fault, victim, true);
+        SimulatedNode faultyNode = nodes.get(nodeIndex);
+        faultyNode.faultyUntilNanos = Long.MAX_VALUE;
+        faultyNode.excusedUntilNanos = fault.destroysLocalData() ? Long.MAX_VALUE : Durations.NEVER;
+        injector.setFault(fault, faultyNode, true);
         queue.runFor(30 * SECOND);
-        injector.setFault(fault, victim, false);
+        injector.setFault(fault, faultyNode, false);
         // A reboot forgets the operator's command, and the lender would admit new chunks.
         reclaimMemory(lenders);
         queue.runFor(89 * SECOND);

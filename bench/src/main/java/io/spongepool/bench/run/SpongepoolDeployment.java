@@ -5,6 +5,7 @@ import io.spongepool.bench.scenario.Scenario;
 import io.spongepool.bench.testbed.HostShare;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.bench.testbed.VirtualNetwork;
+import io.spongepool.core.api.CoreSettings;
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
@@ -44,7 +45,7 @@ public final class SpongepoolDeployment implements Deployment {
 
     /** Returns the pool, staging and read buffer of {@code node}, which the baseline gets as page cache. */
     static long getNodeMemoryBytes(Scenario scenario, NodeSpec node) {
-        io.spongepool.core.api.CoreSettings defaults = List::of;
+        CoreSettings defaults = List::of;
         return node.memoryBytes()
                 + Units.parseSize(
                         scenario.settings().getOrDefault("staging.size", String.valueOf(defaults.getStagingBytes())))

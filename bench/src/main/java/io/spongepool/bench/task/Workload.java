@@ -16,6 +16,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -205,7 +206,7 @@ final class Workload {
         computeDebtNanos += task.computeRate() == 0 ? 0 : 1e9 * bytes / task.computeRate();
         if (computeDebtNanos > 1e6) {
             long startNanos = System.nanoTime();
-            java.util.concurrent.locks.LockSupport.parkNanos((long) computeDebtNanos);
+            LockSupport.parkNanos((long) computeDebtNanos);
             computeDebtNanos -= (double) (System.nanoTime() - startNanos);
         }
     }

@@ -88,14 +88,6 @@ public final class LocalNode {
         }
     }
 
-    /** Changes the configuration file. The value applies from the next start. */
-    public void setSetting(String key, String value) throws IOException {
-        List<String> lines = new ArrayList<>(Files.readAllLines(getConfigFile()));
-        lines.removeIf(line -> line.startsWith(key + "="));
-        lines.add(formatSetting(key, value));
-        Files.write(getConfigFile(), lines);
-    }
-
     public boolean isRunning() {
         return findProcess().isPresent();
     }

@@ -67,7 +67,7 @@ final class Admission {
         };
         context.environment.processor().computeChecksum(put.data().share(), checksum -> {
             if (checksum == put.checksum()) {
-                admit(leases.renewLease(owner, put.ownerId(), put.leaseMillis()), put, respond);
+                admitPut(leases.renewLease(owner, put.ownerId(), put.leaseMillis()), put, respond);
             } else {
                 context.metrics.increment(Metric.CORRUPT_CHUNKS_TOTAL);
                 put.release();
@@ -83,11 +83,11 @@ final class Admission {
         }
     }
 
-    private void admit(Lease lease, Put put, Consumer<PutResult> respond) {
+    private void admitPut(Lease lease, Put put, Consumer<PutResult> respond) {
         activeOwnerCount += isActive(lease) ? 0 : 1;
         lease.lastPutNanos = context.getRunningNanos();
         HeldCopy existing = lease.copies.get(put.sequence());
-        PutResult decision = existing == null ? decide(lease, put) : getResult(existing);
+        PutResult decision = existing == null ? decidePutResult(lease, put) : getResult(existing);
         if (existing != null || decision == PutResult.BUSY || decision == PutResult.FULL) {
             put.release();
             respond.accept(decision);
@@ -113,7 +113,7 @@ final class Admission {
         }
     }
 
-    private PutResult decide(Lease lease, Put put) {
+    private PutResult decidePutResult(Lease lease, Put put) {
         int slotBytes = ChunkStore.getSlotBytes(put.data().length());
         if (put.sequence() < lease.horizon) {
             return PutResult.BUSY;

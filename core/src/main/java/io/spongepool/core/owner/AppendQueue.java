@@ -40,7 +40,7 @@ final class AppendQueue {
         this.progress = progress;
     }
 
-    void enqueue(Append append) {
+    void enqueueAppend(Append append) {
         getQueue(append).add(append);
         progress.request();
     }
@@ -69,10 +69,10 @@ final class AppendQueue {
             if (append.file().state == OwnedFile.State.APPENDING) {
                 continue;
             }
-            Failure failure = validate(append);
+            Failure failure = validateAppend(append);
             StagingWrite write =
                     failure != null || isApplied(append) ? null : new StagingWrite(context, ledger, append);
-            if (write != null && !hasRoom(session, write.getRequiredBytes(), promisedBytes)) {
+            if (write != null && !hasStagingSpace(session, write.getRequiredBytes(), promisedBytes)) {
                 blockedSessions.add(session);
                 promisedBytes += isOverShare(session) ? 0 : write.getRequiredBytes();
                 continue;
@@ -95,7 +95,7 @@ final class AppendQueue {
         for (Session session : blockedSessions) {
             Append append = requireNonNull(queues.get(session)).element();
             removeHead(session);
-            refuse(append, reason);
+            refuseAppend(append, reason);
         }
         blockedSessions.clear();
         progress.request();
@@ -115,7 +115,7 @@ final class AppendQueue {
         return !queue.isEmpty();
     }
 
-    private boolean hasRoom(Session session, long requiredBytes, long promisedBytes) {
+    private boolean hasStagingSpace(Session session, long requiredBytes, long promisedBytes) {
         return requiredBytes == 0
                 || (ledger.stagedBytes.get() + promisedBytes + requiredBytes <= context.settings.getStagingBytes()
                         && !isOverShare(session)
@@ -133,7 +133,7 @@ final class AppendQueue {
         return file.isSealed() || (!append.seal() && append.getEndOffset() <= file.length && file.length > 0);
     }
 
-    private @Nullable Failure validate(Append append) {
+    private @Nullable Failure validateAppend(Append append) {
         OwnedFile file = append.file();
         if (file.isDeleted()) {
             return file.createDeletedFailure();
@@ -175,11 +175,11 @@ final class AppendQueue {
         if (now - firstAllocationFailureNanos < ALLOCATION_TIMEOUT_NANOS) {
             getQueue(append).addFirst(append);
         } else {
-            refuse(append, "The tmpfs of the node's memory directory has no room for staging");
+            refuseAppend(append, "The tmpfs of the node's memory directory has no room for staging");
         }
     }
 
-    private void refuse(Append append, String reason) {
+    private void refuseAppend(Append append, String reason) {
         context.metrics.increment(Metric.REFUSED_APPENDS_TOTAL);
         context.environment
                 .eventLog()

@@ -120,7 +120,7 @@ final class CapacitySweep {
         }
         if (selector.hasSpace(holder, slotBytes) && !holder.isUnreachableFor(Membership.RESTART_NANOS, context)) {
             machinesWithSpace.add(node.machineId());
-            workingSet.adopt(holder, member -> member.isUnreachable() || !selector.hasSpace(member, slotBytes));
+            workingSet.addHolder(holder, member -> member.isUnreachable() || !selector.hasSpace(member, slotBytes));
         }
     }
 }

@@ -70,12 +70,12 @@ final class CopyLedger {
     }
 
     /** Counts a copy at {@code location}, from the start of its write. The address is not used. */
-    void reserve(Chunk chunk, Location location) {
-        charge(chunk, location, 1);
+    void reserveCopy(Chunk chunk, Location location) {
+        chargeCopy(chunk, location, 1);
     }
 
-    void unreserve(Chunk chunk, Location location) {
-        charge(chunk, location, -1);
+    void unreserveCopy(Chunk chunk, Location location) {
+        chargeCopy(chunk, location, -1);
         progress.request();
     }
 
@@ -83,26 +83,26 @@ final class CopyLedger {
      * The second half of every move: switches {@code chunks} to their reserved {@code destinations}, logs that as one
      * record, and only then frees the sources.
      */
-    void commit(List<Chunk> chunks, List<Location> destinations, Supplier<LogRecord> recordFactory) {
+    void commitLocations(List<Chunk> chunks, List<Location> destinations, Supplier<LogRecord> recordFactory) {
         List<Location> sources = new ArrayList<>(chunks.size());
         for (int index = 0; index < chunks.size(); index++) {
             sources.add(switchLocation(chunks.get(index), destinations.get(index)));
         }
         context.appendRecord(recordFactory.get());
         for (int index = 0; index < chunks.size(); index++) {
-            free(chunks.get(index), sources.get(index));
+            freeCopy(chunks.get(index), sources.get(index));
         }
     }
 
     /** Changes the tier of a copy that stays: from staging to local memory, or after its holder evicted it to disk. */
     void commitInPlace(Chunk chunk, Location destination) {
-        reserve(chunk, destination);
-        unreserve(chunk, switchLocation(chunk, destination));
+        reserveCopy(chunk, destination);
+        unreserveCopy(chunk, switchLocation(chunk, destination));
         context.appendRecord(chunk.file.toRecord(List.of(chunk)));
     }
 
     /** Adds a chunk to the indexes of its committed location. */
-    void register(Chunk chunk) {
+    void registerChunk(Chunk chunk) {
         if (chunk.location instanceof Location.Remote remote) {
             RemoteHolder holder = holders.getOrCreate(remote.holder());
             holder.copies.put(remote.sequence(), chunk);
@@ -113,15 +113,15 @@ final class CopyLedger {
     }
 
     /** Frees the committed copy of a chunk whose file is deleted. */
-    void delete(Chunk chunk) {
-        unregister(chunk);
-        free(chunk, chunk.location);
+    void deleteChunk(Chunk chunk) {
+        unregisterChunk(chunk);
+        freeCopy(chunk, chunk.location);
         chunk.clearLocation();
     }
 
     /** Frees a reserved copy that is not, or is no longer, the chunk's location. */
-    void free(Chunk chunk, Location location) {
-        unreserve(chunk, location);
+    void freeCopy(Chunk chunk, Location location) {
+        unreserveCopy(chunk, location);
         if (location instanceof Location.MemorySlot slot) {
             context.environment.localMemory().free(slot.address(), slot.capacity());
         } else if (location instanceof Location.LocalDisk slot) {
@@ -172,13 +172,13 @@ final class CopyLedger {
         if (source instanceof Location.Staged) {
             placedBytes = placedBytes.plus(destination.tier(), chunk.length);
         }
-        unregister(chunk);
+        unregisterChunk(chunk);
         chunk.update(chunk.length, destination);
-        register(chunk);
+        registerChunk(chunk);
         return source;
     }
 
-    private void unregister(Chunk chunk) {
+    private void unregisterChunk(Chunk chunk) {
         if (chunk.damaged) {
             chunk.damaged = false;
             damagedChunks.remove(chunk);
@@ -190,7 +190,7 @@ final class CopyLedger {
         }
     }
 
-    private void charge(Chunk chunk, Location location, long sign) {
+    private void chargeCopy(Chunk chunk, Location location, long sign) {
         Session session = chunk.file.session;
         if (location instanceof Location.Staged slot) {
             chargeStaging(session, sign * slot.capacity());
@@ -211,7 +211,7 @@ final class CopyLedger {
                         sequences.subList(start, Math.min(sequences.size(), start + PeerMessage.MAX_SEQUENCE_COUNT)));
                 unansweredDeleteCount++;
                 // Reconciliation makes up for a lost delete.
-                holders.send(
+                holders.sendRequest(
                         holder,
                         id -> new PeerMessage.Delete(id, identity.getOwnerId(), batch),
                         RequestTable.DATA_TIMEOUT_NANOS,

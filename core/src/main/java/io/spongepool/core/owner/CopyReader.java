@@ -31,7 +31,7 @@ final class CopyReader {
         this.ledger = ledger;
     }
 
-    void read(ChunkRange range, Callback<Payload> callback) {
+    void readRange(ChunkRange range, Callback<Payload> callback) {
         List<Callback<Payload>> callbacks = pendingReads.computeIfAbsent(range, unused -> new ArrayList<>(1));
         callbacks.add(callback);
         if (callbacks.size() > 1) {
@@ -101,7 +101,7 @@ final class CopyReader {
         }
         holder.getWindow.acquire(range.length(), () -> {
             long startNanos = context.getNanos();
-            holders.send(
+            holders.sendRequest(
                     holder,
                     id -> new PeerMessage.Get(
                             id, identity.getOwnerId(), location.sequence(), range.offset(), range.length()),

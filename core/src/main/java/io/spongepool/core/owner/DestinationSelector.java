@@ -28,7 +28,7 @@ final class DestinationSelector {
      * @param memoryCount machines with free memory
      * @param usableCount machines with free memory or a usable disk
      */
-    record Room(int lenderCount, int memoryCount, int usableCount) {}
+    record MachineCounts(int lenderCount, int memoryCount, int usableCount) {}
 
     /** This owner's unfinished writes to its own disks. */
     final ByteCounter diskQueueBytes = new ByteCounter("local disk queue");
@@ -43,7 +43,7 @@ final class DestinationSelector {
         this.workingSet = workingSet;
     }
 
-    Room countRoom(int slotBytes, boolean memoryAllowed) {
+    MachineCounts countMachines(int slotBytes, boolean memoryAllowed) {
         workingSet.markActive();
         int maxCount = Math.min(context.settings.getStripeWidth(), workingSet.getMaxStripeWidth()) + 1;
         long now = context.getNanos();
@@ -59,7 +59,7 @@ final class DestinationSelector {
             String machine = holder.node.machineId();
             boolean hasMemory = memoryAllowed && holder.getFreeMemoryBytes(ownerCanBack) >= slotBytes;
             if (hasMemory && withMemory.add(machine) && withMemory.size() == maxCount) {
-                return new Room(maxCount, maxCount, maxCount);
+                return new MachineCounts(maxCount, maxCount, maxCount);
             }
             if (holder.load.lendLimitBytes() >= slotBytes) {
                 lenders.add(machine);
@@ -68,7 +68,8 @@ final class DestinationSelector {
                 usable.add(machine);
             }
         }
-        return new Room(Math.min(maxCount, lenders.size()), withMemory.size(), Math.min(maxCount, usable.size()));
+        return new MachineCounts(
+                Math.min(maxCount, lenders.size()), withMemory.size(), Math.min(maxCount, usable.size()));
     }
 
     /** Returns whether {@code holder} reports space, however busy it is. Unanswered puts may never occupy any. */
@@ -90,7 +91,7 @@ final class DestinationSelector {
         return open;
     }
 
-    Destination select(Chunk chunk, Move.Purpose purpose) {
+    Destination selectDestination(Chunk chunk, Move.Purpose purpose) {
         int slotBytes = chunk.getSlotBytes();
         boolean memoryAllowed = chunk.file.session.isWithinQuota(context.settings, slotBytes);
         Destination destination = selectWithin(chunk, purpose, memoryAllowed);

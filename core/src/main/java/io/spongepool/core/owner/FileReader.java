@@ -44,7 +44,7 @@ final class FileReader {
     }
 
     /** Reads a non-empty range within a sealed file. */
-    void read(OwnedFile file, long offset, int length, ReadMode mode, Callback<List<Payload>> callback) {
+    void readRange(OwnedFile file, long offset, int length, ReadMode mode, Callback<List<Payload>> callback) {
         long end = offset + length;
         if (mode == ReadMode.VERIFY) {
             forgetFile(file);
@@ -78,7 +78,7 @@ final class FileReader {
             readPart(parts.get(index), mode, collector.createCallback(index));
         }
         if (cursor != null && !file.isDeleted()) {
-            prefetch(file, cursor);
+            prefetchAfterCursor(file, cursor);
             if (offset == 0) {
                 prefetchUnreadFiles(file);
             }
@@ -105,7 +105,7 @@ final class FileReader {
     private void readPart(ChunkRange part, ReadMode mode, Callback<Payload> callback) {
         Chunk chunk = part.chunk();
         if (mode == ReadMode.VERIFY) {
-            fetcher.fetch(
+            fetcher.fetchRange(
                     ChunkRange.ofWholeChunk(chunk),
                     RangeFetcher.Mode.VERIFIED_READ,
                     Callback.of(
@@ -126,9 +126,9 @@ final class FileReader {
         }
         // An earlier part of the same read may have replaced the extents by which this part was cut.
         if (extent != null && extent.range.getFileEnd() >= part.getFileEnd()) {
-            cache.consume(extent, part, callback);
+            cache.consumeRange(extent, part, callback);
         } else {
-            fetcher.fetch(part, RangeFetcher.Mode.READ, callback);
+            fetcher.fetchRange(part, RangeFetcher.Mode.READ, callback);
         }
     }
 
@@ -147,7 +147,7 @@ final class FileReader {
         return cursor;
     }
 
-    private void prefetch(OwnedFile file, Cursor cursor) {
+    private void prefetchAfterCursor(OwnedFile file, Cursor cursor) {
         long chunkBytes = context.settings.getChunkBytes();
         // The depth grows with use, so that the first files of a merge leave budget for those opened after them.
         boolean fromStart = cursor.sequentialBytes == cursor.nextOffset;
@@ -205,7 +205,7 @@ final class FileReader {
     }
 
     private ReadCache.Extent loadExtent(ChunkRange range) {
-        return cache.load(range, callback -> fetcher.fetch(range, RangeFetcher.Mode.READ, callback));
+        return cache.loadExtent(range, callback -> fetcher.fetchRange(range, RangeFetcher.Mode.READ, callback));
     }
 
     /** Returns the range from {@code start} to {@code end}, the chunk's end or the next extent, whichever is first. */

@@ -46,7 +46,7 @@ final class HolderTable {
         return holders.values();
     }
 
-    void send(
+    void sendRequest(
             RemoteHolder holder,
             LongFunction<PeerMessage> factory,
             long timeoutNanos,
@@ -65,7 +65,7 @@ final class HolderTable {
     }
 
     /** Refreshes the holder's load, unless a probe is in flight or was sent within {@code minIntervalNanos}. */
-    void probe(RemoteHolder holder, long minIntervalNanos) {
+    void probeHolder(RemoteHolder holder, long minIntervalNanos) {
         long startNanos = context.getNanos();
         if (holder.probeStartNanos != Durations.NEVER || startNanos - holder.lastProbeNanos < minIntervalNanos) {
             return;
@@ -75,7 +75,7 @@ final class HolderTable {
         // A probe that has to open the connection says nothing about the holder's speed.
         boolean connected =
                 context.getRunningNanos() - holder.lastReplyRunningNanos < RequestTable.CONTROL_TIMEOUT_NANOS;
-        send(holder, PeerMessage.Probe::new, RequestTable.CONTROL_TIMEOUT_NANOS, reply -> {
+        sendRequest(holder, PeerMessage.Probe::new, RequestTable.CONTROL_TIMEOUT_NANOS, reply -> {
             holder.probeStartNanos = Durations.NEVER;
             long excessNanos = context.getNanos() - startNanos - getHedgeDelayNanos();
             if (reply != null && connected && excessNanos > 0) {
@@ -113,7 +113,7 @@ final class HolderTable {
         holders.values().removeIf(RemoteHolder::isUnused);
         for (RemoteHolder holder : holders.values()) {
             if ((holder.isUnreachable() || holder.silent) && !holder.copies.isEmpty()) {
-                probe(holder, UNREACHABLE_PROBE_INTERVAL_NANOS);
+                probeHolder(holder, UNREACHABLE_PROBE_INTERVAL_NANOS);
             }
         }
     }
@@ -152,7 +152,7 @@ final class HolderTable {
                 hedge.run();
                 progress.request();
             } else {
-                probe(holder, getHedgeDelayNanos());
+                probeHolder(holder, getHedgeDelayNanos());
                 scheduleCheck(holder, startRunningNanos, isPending, hedge);
             }
         });

@@ -53,7 +53,7 @@ final class LeaseRenewer {
                 holder.unresolvedSequences.isEmpty() ? identity.peekSequence() : holder.unresolvedSequences.first();
         long digest = SequenceDigest.compute(holder.copies, start, horizon, Chunk::isOwnerBacked);
         holder.renewing = true;
-        holders.send(
+        holders.sendRequest(
                 holder,
                 id -> new PeerMessage.Renew(
                         id, identity.getOwnerId(), getLeaseMillis(context.settings), start, horizon, digest),
@@ -63,7 +63,7 @@ final class LeaseRenewer {
                     if (reply instanceof PeerMessage.Inventory inventory
                             && inventory.end() > start
                             && inventory.end() <= horizon) {
-                        reconcile(holder, start, inventory);
+                        reconcileInventory(holder, start, inventory);
                         if (inventory.end() < horizon) {
                             renewLease(holder, inventory.end());
                         }
@@ -75,7 +75,7 @@ final class LeaseRenewer {
                 });
     }
 
-    private void reconcile(RemoteHolder holder, long start, PeerMessage.Inventory inventory) {
+    private void reconcileInventory(RemoteHolder holder, long start, PeerMessage.Inventory inventory) {
         Set<Long> heldSequences = new HashSet<>(inventory.sequences());
         Set<Long> ownerBackedSequences = new HashSet<>(inventory.ownerBackedSequences());
         new TreeMap<>(holder.copies.subMap(start, inventory.end())).forEach((sequence, chunk) -> {

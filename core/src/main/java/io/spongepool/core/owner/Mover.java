@@ -77,7 +77,7 @@ final class Mover {
             move.state = Move.State.FINISHED;
             chunk.move = null;
         }
-        ledger.commit(chunks, destinations, recordFactory);
+        ledger.commitLocations(chunks, destinations, recordFactory);
     }
 
     /** Copies and commits a single chunk. */
@@ -109,7 +109,7 @@ final class Mover {
         boolean stored = move.state == Move.State.STORED;
         move.state = Move.State.FINISHED;
         if (stored) {
-            ledger.free(chunk, move.destination);
+            ledger.freeCopy(chunk, move.destination);
         } else {
             waitingMoves.remove(move);
             move.data.release();
@@ -133,13 +133,13 @@ final class Mover {
         moves.sort(Comparator.comparing(move -> move.purpose != Move.Purpose.EVICTION));
         for (Move move : moves) {
             if (move.state == Move.State.COPYING) {
-                dispatch(move);
+                dispatchMove(move);
             }
         }
     }
 
-    private void dispatch(Move move) {
-        Destination destination = selector.select(move.chunk, move.purpose);
+    private void dispatchMove(Move move) {
+        Destination destination = selector.selectDestination(move.chunk, move.purpose);
         if (destination == Destination.Local.NO_SPACE && move.attemptCount == 0) {
             cancelMove(move.chunk, new Failure(Failure.Kind.NO_SPACE, "No destination has space for the chunk"));
         }
@@ -160,7 +160,7 @@ final class Mover {
     private void writeToMemory(Move move) {
         int slotBytes = move.chunk.getSlotBytes();
         Location reservation = new Location.LocalMemory(0, slotBytes);
-        ledger.reserve(move.chunk, reservation);
+        ledger.reserveCopy(move.chunk, reservation);
         context.environment
                 .localMemory()
                 .write(
@@ -168,7 +168,7 @@ final class Mover {
                         slotBytes,
                         Callback.of(
                                 address -> onStored(move, new Location.LocalMemory(address, slotBytes)), failure -> {
-                                    ledger.unreserve(move.chunk, reservation);
+                                    ledger.unreserveCopy(move.chunk, reservation);
                                     capacity.recordMemoryFailure();
                                     onAttemptFailed(move);
                                 }));
@@ -201,13 +201,13 @@ final class Mover {
         Location.Remote reservation = new Location.Remote(
                 holder.node, sequence, target != PutTarget.DISK, target == PutTarget.MEMORY_OWNER_BACKED);
         ByteCounter putBytes = reservation.inMemory() ? holder.memoryPutBytes : holder.diskPutBytes;
-        ledger.reserve(chunk, reservation);
+        ledger.reserveCopy(chunk, reservation);
         putBytes.add(chunk.getSlotBytes());
         holder.unresolvedSequences.add(sequence);
         holder.unreconciled = true;
         move.destinationMachines.add(holder.node.machineId());
         long startNanos = context.getNanos();
-        holders.send(
+        holders.sendRequest(
                 holder,
                 id -> new PeerMessage.Put(
                         id,
@@ -220,7 +220,7 @@ final class Mover {
                 RequestTable.DATA_TIMEOUT_NANOS,
                 reply -> {
                     putBytes.subtract(chunk.getSlotBytes());
-                    ledger.unreserve(chunk, reservation);
+                    ledger.unreserveCopy(chunk, reservation);
                     if (reply != null && reservation.inMemory()) {
                         holders.recordLatency(context.getNanos() - startNanos);
                     }
@@ -242,7 +242,7 @@ final class Mover {
         if (result != null && !rejected && !isMachineOccupied(move.chunk, holder)) {
             Location location = new Location.Remote(
                     holder.node, sequence, result != PutResult.STORED_ON_DISK, result == PutResult.STORED_OWNER_BACKED);
-            ledger.reserve(move.chunk, location);
+            ledger.reserveCopy(move.chunk, location);
             context.metrics.increment(Metric.REMOTE_PLACEMENTS_TOTAL);
             onStored(move, location);
             return;
@@ -269,7 +269,7 @@ final class Mover {
         move.attemptCount--;
         progress.request();
         if (move.state != Move.State.COPYING) {
-            ledger.free(move.chunk, location);
+            ledger.freeCopy(move.chunk, location);
             if (location instanceof Location.Remote remote) {
                 move.destinationMachines.remove(remote.holder().machineId());
             }

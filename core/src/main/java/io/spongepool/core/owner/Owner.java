@@ -160,7 +160,7 @@ public final class Owner {
         relocator.startEvictions(appends.isAllocationFailing());
         mover.dispatchWaitingMoves();
         appends.admitAppends();
-        flusher.flush(appends.isBlocked());
+        flusher.flushStaging(appends.isBlocked());
         repairer.startRepairs();
         if (appends.isBlocked() && flusher.getUnplaceableSlotBytes() > 0) {
             sweep.requestSweep(flusher.getUnplaceableSlotBytes());
@@ -188,7 +188,7 @@ public final class Owner {
             }
             cancelMove(chunk);
         }
-        file.forEachChunk(ledger::delete);
+        file.forEachChunk(ledger::deleteChunk);
         reader.forgetFile(file);
         progress.request();
     }

@@ -109,8 +109,8 @@ final class OwnerRecovery {
             ledger.markDamaged(chunk, chunk.location);
             return;
         }
-        ledger.reserve(chunk, chunk.location);
-        ledger.register(chunk);
+        ledger.reserveCopy(chunk, chunk.location);
+        ledger.registerChunk(chunk);
         if (chunk.location instanceof Location.Staged) {
             chunk.file.readyChunks.add(chunk);
         }

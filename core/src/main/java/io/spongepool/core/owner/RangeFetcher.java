@@ -44,7 +44,7 @@ final class RangeFetcher {
     }
 
     /** Fetches {@code range}. The callback runs in a later task. */
-    void fetch(ChunkRange range, Mode mode, Callback<Payload> callback) {
+    void fetchRange(ChunkRange range, Mode mode, Callback<Payload> callback) {
         new Round(range, mode, context.getRunningNanos(), 0, callback).start();
     }
 
@@ -86,22 +86,24 @@ final class RangeFetcher {
             }
             copyStarted = true;
             Location location = chunk.location;
-            copyReader.read(range, Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
+            copyReader.readRange(range, Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
             if (location instanceof Location.Remote remote && !rebuildStarted) {
                 holders.watchRequest(
-                        holders.getOrCreate(remote.holder()), () -> !finished, () -> hedge(context.getRunningNanos()));
+                        holders.getOrCreate(remote.holder()),
+                        () -> !finished,
+                        () -> hedgeRead(context.getRunningNanos()));
             }
         }
 
         /** When several holders of a stripe look slow, the cause is usually this node, and a rebuild adds load. */
-        private void hedge(long firstHedgeNanos) {
+        private void hedgeRead(long firstHedgeNanos) {
             if (finished) {
                 return;
             }
             if (rebuilder.hasHealthySiblings(chunk) || context.getRunningNanos() - firstHedgeNanos > Durations.SECOND) {
                 startRebuild();
             } else {
-                context.schedule(holders.getHedgeDelayNanos(), () -> hedge(firstHedgeNanos));
+                context.schedule(holders.getHedgeDelayNanos(), () -> hedgeRead(firstHedgeNanos));
             }
         }
 
@@ -139,7 +141,7 @@ final class RangeFetcher {
                 return;
             }
             rebuildStarted = true;
-            rebuilder.rebuild(range, mode == Mode.READ, () -> !finished, Callback.of(this::succeed, failure -> {
+            rebuilder.rebuildRange(range, mode == Mode.READ, () -> !finished, Callback.of(this::succeed, failure -> {
                 rebuildFailure = failure;
                 readCopy();
                 finishIfExhausted();

@@ -77,7 +77,7 @@ final class ReadCache {
     }
 
     /** Adds an extent, and calls {@code loader} once the budget has room for it. */
-    Extent load(ChunkRange range, Consumer<Callback<Payload>> loader) {
+    Extent loadExtent(ChunkRange range, Consumer<Callback<Payload>> loader) {
         Extent extent = new Extent(range);
         extentsByFile
                 .computeIfAbsent(range.chunk().file, unused -> new TreeMap<>())
@@ -87,7 +87,7 @@ final class ReadCache {
         buffers.acquire(
                 range.length(),
                 () -> loader.accept(Callback.of(data -> onLoaded(extent, data), failure -> {
-                    remove(extent);
+                    removeExtent(extent);
                     releaseBuffer(extent);
                     extent.waiters.forEach(waiter -> waiter.onFailure(failure));
                 })));
@@ -95,7 +95,7 @@ final class ReadCache {
     }
 
     /** Delivers {@code range}, a part of {@code extent}. An extent that has been read to its end is dropped. */
-    void consume(Extent extent, ChunkRange range, Callback<Payload> callback) {
+    void consumeRange(Extent extent, ChunkRange range, Callback<Payload> callback) {
         int offset = range.offset() - extent.range.offset();
         Payload slice = extent.data == null ? null : extent.data.slice(offset, range.length());
         if (slice == null) {
@@ -105,7 +105,7 @@ final class ReadCache {
             markUsed(extent);
         }
         if (range.getFileEnd() == extent.range.getFileEnd()) {
-            remove(extent);
+            removeExtent(extent);
         }
         if (slice != null) {
             callback.onSuccess(slice);
@@ -114,7 +114,7 @@ final class ReadCache {
 
     /** Returns a new reference to {@code range} if it is ready. */
     @Nullable
-    Payload peek(ChunkRange range) {
+    Payload peekRange(ChunkRange range) {
         Extent extent = range.chunk().isParity() ? null : findExtent(range.chunk().file, range.getFileStart());
         if (extent == null || extent.data == null || extent.range.getFileEnd() < range.getFileEnd()) {
             return null;
@@ -123,27 +123,27 @@ final class ReadCache {
     }
 
     /** Keeps the borrowed {@code data}, which a rebuild has fetched, if it fits and overlaps no extent. */
-    void offer(ChunkRange range, Payload data) {
+    void offerRange(ChunkRange range, Payload data) {
         OwnedFile file = range.chunk().file;
         if (!file.isDeleted()
                 && canPrefetch(range.length())
                 && findExtent(file, range.getFileStart()) == null
                 && findNextStart(file, range.getFileStart()) >= range.getFileEnd()) {
-            load(range, callback -> callback.onSuccess(data.share()));
+            loadExtent(range, callback -> callback.onSuccess(data.share()));
         }
     }
 
     void removeFile(OwnedFile file) {
         NavigableMap<Long, Extent> extents = extentsByFile.get(file);
         if (extents != null) {
-            List.copyOf(extents.values()).forEach(this::remove);
+            List.copyOf(extents.values()).forEach(this::removeExtent);
         }
     }
 
     void onTick() {
         while (!readyExtents.isEmpty()
                 && context.getRunningNanos() - readyExtents.iterator().next().lastUseNanos > IDLE_NANOS) {
-            remove(readyExtents.iterator().next());
+            removeExtent(readyExtents.iterator().next());
         }
     }
 
@@ -170,12 +170,12 @@ final class ReadCache {
 
     private void evictOverBudget() {
         while (requestedBytes.get() > context.settings.getReadBufferBytes() && !readyExtents.isEmpty()) {
-            remove(readyExtents.iterator().next());
+            removeExtent(readyExtents.iterator().next());
         }
     }
 
     /** Makes an extent unavailable to new reads. One that is loading keeps its buffer until it has been delivered. */
-    private void remove(Extent extent) {
+    private void removeExtent(Extent extent) {
         if (extent.removed) {
             return;
         }

@@ -60,7 +60,8 @@ final class Rebuilder {
      *
      * @param cacheLaterChunks whether a sequential reader will ask for the later members next
      */
-    void rebuild(ChunkRange range, boolean cacheLaterChunks, BooleanSupplier isNeeded, Callback<Payload> callback) {
+    void rebuildRange(
+            ChunkRange range, boolean cacheLaterChunks, BooleanSupplier isNeeded, Callback<Payload> callback) {
         List<ChunkRange> inputs = new ArrayList<>();
         for (Chunk sibling : listSiblings(range.chunk())) {
             if (sibling.length > range.offset()) {
@@ -106,7 +107,7 @@ final class Rebuilder {
         for (int index = 0; index < inputs.size(); index++) {
             ChunkRange input = inputs.get(index);
             Callback<Payload> inputCallback = collector.createCallback(index);
-            Payload cached = cache.peek(input);
+            Payload cached = cache.peekRange(input);
             if (cached != null) {
                 inputCallback.onSuccess(cached);
                 continue;
@@ -115,16 +116,16 @@ final class Rebuilder {
                     && input.chunk().index > range.chunk().index
                     && !input.chunk().isInLocalMemory()
                     && !isSuspect(input.chunk())) {
-                copyReader.read(
+                copyReader.readRange(
                         input,
                         Callback.of(
                                 data -> {
-                                    cache.offer(input, data);
+                                    cache.offerRange(input, data);
                                     inputCallback.onSuccess(data);
                                 },
                                 inputCallback::onFailure));
             } else {
-                copyReader.read(input, inputCallback);
+                copyReader.readRange(input, inputCallback);
             }
         }
     }

@@ -75,18 +75,19 @@ final class Relocator {
         }
         for (Chunk chunk : ledger.localMemoryChunks) {
             if (localEvictionBytes.get() >= excessBytes
-                    || (!movingChunks.contains(chunk) && !relocate(chunk, Move.Purpose.EVICTION, localEvictionBytes))) {
+                    || (!movingChunks.contains(chunk)
+                            && !relocateChunk(chunk, Move.Purpose.EVICTION, localEvictionBytes))) {
                 break;
             }
         }
     }
 
     /** Fetches, verifies and moves a chunk. Returns false if it is deleted, already moving or has no destination. */
-    boolean relocate(Chunk chunk, Move.Purpose purpose, ByteCounter buffers) {
+    boolean relocateChunk(Chunk chunk, Move.Purpose purpose, ByteCounter buffers) {
         if (chunk.file.isDeleted() || movingChunks.contains(chunk)) {
             return false;
         }
-        if (selector.select(chunk, purpose) == Destination.Local.NO_SPACE) {
+        if (selector.selectDestination(chunk, purpose) == Destination.Local.NO_SPACE) {
             if (chunk.stripe != null) {
                 sweep.requestSweep(chunk.getSlotBytes());
             }
@@ -111,7 +112,7 @@ final class Relocator {
                     finish.run();
                 },
                 failure -> finish.run());
-        fetcher.fetch(
+        fetcher.fetchRange(
                 ChunkRange.ofWholeChunk(chunk),
                 RangeFetcher.Mode.MOVE,
                 Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
@@ -123,7 +124,7 @@ final class Relocator {
         while (!queue.isEmpty() && evictionBytes.get() < getBufferLimitBytes()) {
             Chunk chunk = queue.iterator().next();
             queue.remove(chunk);
-            relocate(chunk, Move.Purpose.EVICTION, evictionBytes);
+            relocateChunk(chunk, Move.Purpose.EVICTION, evictionBytes);
         }
     }
 }

@@ -64,7 +64,7 @@ final class Repairer {
         long limitBytes = Math.max(1, relocator.getBufferLimitBytes() / context.settings.getStripeWidth());
         while (!queue.isEmpty() && creditBytes > 0 && repairBytes.get() < limitBytes) {
             Chunk chunk = queue.remove();
-            if (isRepairable(chunk) && relocator.relocate(chunk, Move.Purpose.REPAIR, repairBytes)) {
+            if (isRepairable(chunk) && relocator.relocateChunk(chunk, Move.Purpose.REPAIR, repairBytes)) {
                 creditBytes -=
                         (long) chunk.length * Rebuilder.listSiblings(chunk).size();
             }

@@ -105,7 +105,7 @@ final class SpillFrontend implements SpillService {
             callback.onFailure(requireNonNull(failure));
             return;
         }
-        appends.enqueue(new Append(
+        appends.enqueueAppend(new Append(
                 session.files.computeIfAbsent(fileId, unused -> new OwnedFile(session, fileId)),
                 offset,
                 data,
@@ -136,7 +136,7 @@ final class SpillFrontend implements SpillService {
         } else if (length == 0) {
             callback.onSuccess(List.of());
         } else {
-            reader.read(file, offset, length, mode, callback);
+            reader.readRange(file, offset, length, mode, callback);
         }
     }
 

@@ -67,17 +67,17 @@ final class StagingFlusher {
             // Opens the connections while local memory fills.
             workingSet.markActive();
         }
-        classify(file);
+        classifyFile(file);
     }
 
     void onDeleted(OwnedFile file) {
         file.readyChunks.clear();
         file.tail = null;
-        classify(file);
+        classifyFile(file);
     }
 
     /** Starts the placements that have room. Under {@code pressure}, partial stripes are flushed too. */
-    void flush(boolean pressure) {
+    void flushStaging(boolean pressure) {
         // Tiny files are placed in batches, which share thread wake-ups and socket writes.
         if (!pressure
                 && ledger.stagedBytes.get() - flushingBytes.get() < context.settings.getChunkBytes()
@@ -131,14 +131,14 @@ final class StagingFlusher {
             if (file.state != OwnedFile.State.APPENDING) {
                 file.closeTail();
                 file.flushOffset = file.length;
-                classify(file);
+                classifyFile(file);
                 return true;
             }
         }
         return false;
     }
 
-    private void classify(OwnedFile file) {
+    private void classifyFile(OwnedFile file) {
         Session session = file.session;
         Chunk first = file.readyChunks.peek();
         boolean flushable = first != null
@@ -162,7 +162,7 @@ final class StagingFlusher {
         for (int count = 0; count < context.settings.getStripeWidth() && chunks.hasNext(); count++) {
             slotBytes = Math.max(slotBytes, chunks.next().getSlotBytes());
         }
-        TierPolicy.Decision decision = policy.decide(file.readyChunks.element(), slotBytes);
+        TierPolicy.Decision decision = policy.decidePlacement(file.readyChunks.element(), slotBytes);
         switch (decision.action()) {
             case LOCAL_MEMORY -> placeInLocalMemory(file.readyChunks.remove());
             case LOCAL_DISK -> copyLocally(file.readyChunks.remove(), Move.Purpose.LOCAL_PLACEMENT);
@@ -173,7 +173,7 @@ final class StagingFlusher {
             }
         }
         file.session.flushableFiles.remove(file);
-        classify(file);
+        classifyFile(file);
         return decision.action();
     }
 
@@ -243,7 +243,7 @@ final class StagingFlusher {
                 for (int index = chunks.size() - 1; index >= 0; index--) {
                     file.readyChunks.addFirst(chunks.get(index));
                 }
-                classify(file);
+                classifyFile(file);
             }
         });
     }

@@ -67,7 +67,7 @@ final class TierPolicy {
     }
 
     /** Decides for the ready chunks of a file, which start with {@code chunk} and need up to {@code slotBytes} each. */
-    Decision decide(Chunk chunk, int slotBytes) {
+    Decision decidePlacement(Chunk chunk, int slotBytes) {
         if (fitsLocalMemory(chunk)) {
             return new Decision(Action.LOCAL_MEMORY);
         }
@@ -86,10 +86,10 @@ final class TierPolicy {
     }
 
     private Decision decideBeyondLocalMemory(Session session, int slotBytes, boolean memoryAllowed) {
-        DestinationSelector.Room room = selector.countRoom(slotBytes, memoryAllowed);
+        DestinationSelector.MachineCounts machines = selector.countMachines(slotBytes, memoryAllowed);
         // The last free slots of mostly full lenders go to wide stripes that mix tiers, not to mirrors.
-        boolean remoteMemory = room.memoryCount() >= 2 && 2 * room.memoryCount() >= room.lenderCount();
-        int width = (remoteMemory ? room.memoryCount() : room.usableCount()) - 1;
+        boolean remoteMemory = machines.memoryCount() >= 2 && 2 * machines.memoryCount() >= machines.lenderCount();
+        int width = (remoteMemory ? machines.memoryCount() : machines.usableCount()) - 1;
         boolean stripePossible = width > 0 && context.getNanos() - lastAbortNanos >= ABORT_BACKOFF_NANOS;
         Decision stripe = stripePossible && window.isOpen() && mover.countWaitingPlacements() <= width
                 ? new Decision(Action.STRIPE, width)

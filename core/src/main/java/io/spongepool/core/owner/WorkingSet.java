@@ -107,7 +107,7 @@ final class WorkingSet {
                     ? IDLE_PROBE_INTERVAL_NANOS
                     : FULL_PROBE_INTERVAL_NANOS;
             if (context.getRunningNanos() - holder.lastReplyRunningNanos >= intervalNanos) {
-                holders.probe(holder, intervalNanos);
+                holders.probeHolder(holder, intervalNanos);
             }
         }
     }
@@ -132,7 +132,7 @@ final class WorkingSet {
             boolean limited = members.size() >= context.settings.getWorkingSetSize() && isActive() && nearlyFull;
             if (!holder.inWorkingSet
                     && (!limited || replacementCount < MAX_REPLACEMENTS_PER_SAMPLE)
-                    && (offer(holder) || rotateIn(holder))) {
+                    && (tryAddHolder(holder) || rotateIn(holder))) {
                 holderCount += known ? 0 : 1;
                 replacementCount += limited ? 1 : 0;
             }
@@ -140,8 +140,8 @@ final class WorkingSet {
     }
 
     /** Adds a holder that a sweep found, if necessary in place of a member that {@code isUseless}. */
-    void adopt(RemoteHolder candidate, Predicate<RemoteHolder> isUseless) {
-        if (offer(candidate)) {
+    void addHolder(RemoteHolder candidate, Predicate<RemoteHolder> isUseless) {
+        if (tryAddHolder(candidate)) {
             return;
         }
         for (int index = 0; index < members.size(); index++) {
@@ -153,7 +153,7 @@ final class WorkingSet {
     }
 
     /** Adds {@code candidate} if the set has a vacancy or a worse member, and returns whether it is now a member. */
-    private boolean offer(RemoteHolder candidate) {
+    private boolean tryAddHolder(RemoteHolder candidate) {
         if (candidate.inWorkingSet) {
             return true;
         }

@@ -104,13 +104,13 @@ final class DiskWriteQueue {
     /** Starts batches while a disk is idle, and moves the requests that no disk has room for to {@code rejected}. */
     private void startBatches(List<Request> rejected) {
         for (Request request = peekRequest(); request != null; request = peekRequest()) {
-            boolean hasRoom = false;
+            boolean hasSpace = false;
             int bestIndex = -1;
             for (int step = 1; step <= volumes.size(); step++) {
                 int index = (lastVolumeIndex + step) % volumes.size();
                 DiskVolume volume = volumes.get(index);
                 if (canStore(volume, request)) {
-                    hasRoom = true;
+                    hasSpace = true;
                     int depth = isFast(volume) ? DiskVolume.MAX_WRITE_DEPTH : SLOW_DEVICE_WRITE_DEPTH;
                     if (batchCounts[index] < depth && (bestIndex < 0 || batchCounts[index] < batchCounts[bestIndex])) {
                         bestIndex = index;
@@ -119,7 +119,7 @@ final class DiskWriteQueue {
             }
             if (bestIndex >= 0) {
                 startBatch(bestIndex, request);
-            } else if (hasRoom) {
+            } else if (hasSpace) {
                 return;
             } else {
                 dequeueRequest(request);

@@ -129,10 +129,10 @@ class PeerNetworkTest {
                 foreignDirectory.resolve("trusted.pem"),
                 Files.readAllBytes(directory.resolve("trusted.pem")),
                 StandardOpenOption.APPEND);
-        for (TestPeer outsider : List.of(startPeer(null), startPeer(Credentials.load(foreignDirectory)))) {
+        for (TestPeer untrustedPeer : List.of(startPeer(null), startPeer(Credentials.load(foreignDirectory)))) {
             TestPeer member = startPeer(credentials);
-            assertRefusal(outsider, member);
-            assertRefusal(member, outsider);
+            assertRefusal(untrustedPeer, member);
+            assertRefusal(member, untrustedPeer);
             assertThat(member.getMetric(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL))
                     .isZero();
             waitUntil(() -> member.getMetric(PeerMetric.PEER_REJECTED_CONNECTIONS_TOTAL) == 2);

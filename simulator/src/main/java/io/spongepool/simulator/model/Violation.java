@@ -1,5 +1,7 @@
 package io.spongepool.simulator.model;
 
+import java.text.MessageFormat;
+
 /** A broken promise or invariant. The message starts with its name. */
 public final class Violation extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -10,7 +12,7 @@ public final class Violation extends RuntimeException {
 
     public static void check(boolean condition, String format, Object... arguments) {
         if (!condition) {
-            throw new Violation(java.text.MessageFormat.format(format, arguments));
+            throw new Violation(MessageFormat.format(format, arguments));
         }
     }
 }
