@@ -53,6 +53,8 @@ public final class BenchRun {
         engineJob.prepare(scenario.job());
         Deployment deployment = deployStore();
         List<ProcessHandle> servers = ProcessHandle.current().descendants().toList();
+        // Memory counts from here, since a store may keep pages from the warm-up for reuse.
+        HostUsage usage = new HostUsage(recorder, servers, deployment.listMemoryDirectories());
         if (!servers.isEmpty()) {
             warmUp(deployment);
         }
@@ -67,7 +69,7 @@ public final class BenchRun {
         if (monitor != null) {
             monitor.sampleNodes();
         }
-        HostUsage usage = new HostUsage(recorder, servers, deployment.listMemoryDirectories());
+        usage.resetCpuTimes();
         diskJobs.forEach(DiskJob::startMeasurement);
         long initialNetworkBytes = countNetworkBytes();
         runActivities(usage);

@@ -20,12 +20,11 @@ final class HostUsage {
     private final List<Path> memoryDirectories;
     private final long initialMemoryBytes;
 
-    /** Starts measuring. */
+    /** Starts measuring memory. */
     HostUsage(RunRecorder recorder, List<ProcessHandle> servers, List<Path> memoryDirectories) throws IOException {
         this.recorder = recorder;
         this.memoryDirectories = memoryDirectories;
-        servers.forEach(server ->
-                serverCpuTimes.put(server, server.info().totalCpuDuration().orElse(Duration.ZERO)));
+        servers.forEach(server -> serverCpuTimes.put(server, Duration.ZERO));
         this.initialMemoryBytes = measureMemoryBytes();
     }
 
@@ -39,6 +38,11 @@ final class HostUsage {
         } catch (IOException e) {
             return 0;
         }
+    }
+
+    synchronized void resetCpuTimes() {
+        serverCpuTimes.replaceAll(
+                (server, previous) -> server.info().totalCpuDuration().orElse(previous));
     }
 
     synchronized void sampleUsage() throws IOException {
