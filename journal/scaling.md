@@ -1,0 +1,45 @@
+# From 20 to 1,000 real nodes
+
+**Problem.** The simulator shows flat per-node costs, but has no TLS handshakes, JIT compiler or shared links.
+docs/scaling.md has the set-up and the results. This entry has what went wrong on the way, and the next limits. The runs
+with 1,000 nodes used the core of 8688800 (the first two, that of 81539e7); the smaller ones used earlier builds.
+
+## Coordination between hosts
+
+Hosts share only a start time, so the benchmark needs no agent or remote shell. The price is that a late host spoils a run,
+which it reports as an error. A merge refuses missing hosts, and a run with an error has no speedup.
+
+| Run of `scale`, 1,000 nodes | Slowest three | Mean task MiB/s | Busiest lender | New connections | Hedged puts | To local disk |
+|---|---|---|---|---|---|---|
+| Discarded: all hosts late, by unequal times, directly after the warm-up | 9.5 s | 43 | 3.82 | 450 | 86 | 10% |
+| Discarded: the largest task's host 20 s late | 10.8 s | 31 | 2.75 | 18,900 | 6,135 | 22% |
+| Valid | 11.0 s | 33 | 2.09 | 13,800 | 2,108 | 20% |
+
+The lender ratios of the discarded runs include other hosts' warm-up. For the same reason, the first 20-node run counted 3.5
+network bytes for each spilled byte; counters now start at the common start time.
+
+## The baseline was unfair
+
+The largest baseline task wrote 762 MiB in 48 s, but read it in 114 s. Loop devices had a read-ahead of 2.5 MiB, and a merge
+of 20 runs thrashed the scaled page cache of 34 MiB. With 128 KiB (af91392) the task takes 97.8 s, where the disk alone needs
+97.1 s. That lowered the speedup from 7.9x to 5.8x.
+
+## A first fault run on 100 nodes failed
+
+The checker reported that one reclaim had not started after 2.2 s. The record was written before the JVM of
+`spongepool reclaim` started, on a machine where another benchmark overlapped by mistake. The node's log shows the request
+arriving after 2.23 s and eviction starting 6 ms later. We kept the same recording for 1,000 nodes, where all 70 reclaims
+passed. The command's start-up time still adds to the delay that an operator sees.
+
+## Next limits, not yet addressed in these runs
+
+1. **Uneven lenders.** The busiest lenders were all in the largest task's rack. Owners prefer the own-rack half of their
+   working set, and an active set replaces one member in 10 s. Replacing members by their fill level should even this out.
+2. **Cold working sets.** An idle owner keeps rotating its set, so a spill starts with about 46 TLS handshakes. The first
+   row above had warm connections, but its starts were also staggered, so it bounds the possible gain from above.
+3. **Connections when memory is full.** From 96% full, connections rose from 45 to 155 for each node in 100 s, and fell only
+   when memory was freed. A sampled lender with one free chunk displaces a full member.
+4. **The JIT compiler.** With 100 nodes at 9 MiB/s for each lender, the C2 thread still took half of a lender's CPU time
+   after a minute of load, the network threads 38% and the payload threads 7%. CPU time per GiB was 57 core-seconds in
+   `scale` and 24 over the ten minutes of `scale-churn`. At saturation, without reads, it was 11.
+   So compilation explains only part of the distance to the goal of 1.5; the rest was not profiled.
