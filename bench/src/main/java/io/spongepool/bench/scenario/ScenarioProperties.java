@@ -1,8 +1,9 @@
 package io.spongepool.bench.scenario;
 
+import io.spongepool.node.config.ConfigException;
+import io.spongepool.node.config.PropertiesFile;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -33,9 +33,7 @@ public final class ScenarioProperties {
             if (!visited.add(source)) {
                 throw new IllegalArgumentException("Scenario " + source + " extends itself");
             }
-            Properties properties = new Properties();
-            properties.load(new StringReader(readText(source).replace("\uFEFF", "")));
-            properties.forEach((key, value) -> values.putIfAbsent((String) key, ((String) value).strip()));
+            readValues(source).forEach(values::putIfAbsent);
         }
         return new ScenarioProperties(values);
     }
@@ -122,9 +120,31 @@ public final class ScenarioProperties {
         return value;
     }
 
+    private static Map<String, String> readValues(String source) throws IOException {
+        Map<String, String> values = new TreeMap<>();
+        PropertiesFile.parseEntries(readText(source), (key, text) -> {
+            // Quotes and comments in a command are for bash to interpret.
+            boolean isCommand = key.endsWith("job.prepare") || key.endsWith("job.command");
+            if (values.put(key, isCommand ? text.strip() : PropertiesFile.normalizeValue(text)) != null) {
+                throw new IllegalArgumentException(source + ": scenario key " + key + " is set twice");
+            }
+        });
+        if (Files.isRegularFile(Path.of(source))) {
+            values.computeIfPresent("extends", (key, parent) -> {
+                Path parentFile = Path.of(source).resolveSibling(parent).normalize();
+                return Files.isRegularFile(parentFile) ? parentFile.toString() : parent;
+            });
+        }
+        return values;
+    }
+
     private static String readText(String source) throws IOException {
         if (Files.isRegularFile(Path.of(source))) {
-            return Files.readString(Path.of(source));
+            try {
+                return PropertiesFile.readText(Path.of(source));
+            } catch (ConfigException e) {
+                throw new IllegalArgumentException(e.getMessage(), e);
+            }
         }
         try (InputStream input = ScenarioProperties.class.getResourceAsStream("/scenarios/" + source + ".properties")) {
             if (input == null) {

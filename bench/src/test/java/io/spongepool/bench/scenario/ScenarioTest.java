@@ -43,6 +43,26 @@ class ScenarioTest {
                 .containsExactly(1L << 20, 3L << 20);
     }
 
+    @Test
+    void resolvesParentBesideFileAndRemovesCommentsAndQuotes(@TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("base.properties"), "nodes.disks = '4' # RAID\njob.command = 'a' 'b #c'");
+        Path file = Files.writeString(directory.resolve("child.properties"), "extends = base.properties");
+
+        ScenarioProperties properties = ScenarioProperties.load(file.toString(), Map.of());
+
+        assertThat(properties.getText("nodes.disks", "")).isEqualTo("4");
+        assertThat(properties.getText("job.command", "")).isEqualTo("'a' 'b #c'");
+    }
+
+    @Test
+    void rejectsRepeatedKey(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("repeated.properties"), "nodes.disks = 2\nnodes.disks = 4");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ScenarioProperties.load(file.toString(), Map.of()))
+                .withMessageContaining("nodes.disks is set twice");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "tasks.reducer.sise, 1g, tasks.reducer.sise",
