@@ -1,7 +1,9 @@
 package io.spongepool.node.admin;
 
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -11,12 +13,19 @@ public final class Text {
 
     private Text() {}
 
-    /** Returns the message, preceded by the exception's type where the JDK's message is only a path. */
+    /** Returns the message, with the cause added where the JDK's message is only a path. */
     public static String describeError(Exception error) {
-        if (error instanceof AccessDeniedException) {
+        if (error instanceof AccessDeniedException denied && denied.getReason() == null) {
             return error.getMessage() + ": permission denied for user " + System.getProperty("user.name");
         }
-        return error instanceof FileSystemException || error.getMessage() == null
+        if (error instanceof NoSuchFileException) {
+            return error.getMessage() + ": no such file or directory";
+        }
+        if (error instanceof FileAlreadyExistsException) {
+            return error.getMessage() + ": a file with this name already exists";
+        }
+        return (error instanceof FileSystemException fileError && fileError.getReason() == null)
+                        || error.getMessage() == null
                 ? error.toString()
                 : error.getMessage();
     }
