@@ -208,6 +208,8 @@
           </systemPropertyVariables>
           <environmentVariables>
             <SPONGEPOOL_BUILD>never</SPONGEPOOL_BUILD>
+            <!-- Tests use non-ASCII paths, which the POSIX locale cannot encode. -->
+            <LC_ALL>C.UTF-8</LC_ALL>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -178,9 +178,8 @@ public final class ClusterBuilder {
         }
         ProcessBuilder builder = new ProcessBuilder(
                 Launcher.getScript().toString(),
-                "credentials",
-                "generate",
-                "--dir",
+                "cluster",
+                "generate-credentials",
                 root.resolve("tls").toString());
         Process process =
                 Launcher.configureEnvironment(builder).redirectErrorStream(true).start();

@@ -3,6 +3,7 @@ package io.spongepool.node.cluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,8 +29,8 @@ record NodeProcess(ProcessHandle handle, Path configFile) {
             return Optional.of(new NodeProcess(
                     handle,
                     directory.resolve("cwd").resolve(arguments.get(count - 1)).toRealPath()));
-        } catch (IOException e) {
-            // The process has exited or belongs to another user.
+        } catch (IOException | InvalidPathException e) {
+            // The process has exited, belongs to another user, or has a path that this JVM's locale cannot encode.
             return Optional.empty();
         }
     }
