@@ -1,0 +1,61 @@
+# Code audit
+
+Each module's tests share its author's assumptions about other software and other modules. This review, by a reader
+who wrote none of the code, compared those assumptions with their sources, and then checked structure and names.
+
+Read line by line: `agent`, `spark`, `pig`, `hadoop`, `client`, `core.owner`, most of `core.holder`, and the node's
+`local`, `buffer`, `metadata`, `os`, `memory`, `storage` and `peer` packages. The other code was only scanned by script
+for unused members, qualified names, duplicates and vocabulary.
+
+## Bugs
+
+Neither returned wrong bytes; both failed a task whose data was intact. Each test failed before its fix.
+
+**The client read holes of the shared read area (783fbb7).** When tmpfs is full, the node cannot allocate more of the
+read area and answers on the socket. The client then moved the buffer to private memory by copying all of it. It
+assumed that a hole reads as zeros, but tmpfs allocates a page on a read fault too: one read of a mapped hole on a full
+64 KiB tmpfs raised SIGBUS. The JVM reports that as an `InternalError`, so the fallback failed in the only case that it
+exists for. A reconnection with reads pending made the same copy. A buffer now records how many bytes the node has
+filled, and only those are copied. Allocating the whole area in advance would also work, but costs that memory for
+each connection. Test: `SpillSessionTest.neverAccessesReadAreaPagesThatNodeHasNotFilled`.
+
+**An overloaded holder looked like a failed disk (7c62a69).** The transport replaces a `GET_REPLY` that does not fit
+the send queues with a failure, and used the code of a disk read error. The owner marked such a copy as damaged. It
+repaired healthy chunks, which adds load, and with two overloaded holders in a stripe it failed the read after three
+rounds. The simulator missed it because its network has no queue limit. Overload now has its own code, `BUSY`, after
+which the owner rebuilds or retries. Test: `InterleavingTest.readWaitsForBusyHoldersAndRepairsNothing`.
+
+## Assumptions confirmed in source
+
+| Source | Behavior | Where it is handled |
+|---|---|---|
+| Hadoop 3.4.3 `IFileOutputStream`, `IOUtils` | Any `Throwable` from `close` is discarded | `Run` throws it again on open or stat |
+| `Fetcher`, `MergeThread`, `Shuffle` | An `Error` from a write is reported and fails the reducer | `RunOutputStream` throws `IOError` |
+| `ReduceTask` | The shuffle plugin is closed only on success | `SessionReaper` |
+| `MapTask.mergeParts` | A single spill is renamed with `File.renameTo` | `SpillPaths` keeps it on disk |
+| YARN `AuxServices`, `ContainerImpl` (several public versions, not 3.4.3 itself) | Every service receives both container events; the stop comes from `ContainerDoneTransition` | `SpongepoolAuxiliaryService` |
+| Spark 4.3.0 `DiskBlockObjectWriter` | A failed close is only logged | `RedirectedFile` throws it again on open |
+| `ReadAheadInputStream` | `EOFException` is a normal end | `describeFailure` never returns one |
+| `UnsafeShuffleWriter` | A single spill is handed over as the map output | `SparkHooks.transferSingleSpill` |
+| `Task.run` | `TaskContext.unset` follows the completion listeners | `SparkHooks.endTask` |
+| Pig 0.18.0 bags | `EOFException` ends a spill; `addDone` and `preMerge` ignore a failed close | As for Spark |
+| Pig `spill` methods | After a failed spill the tuples stay in memory and the file is not deleted | `recordWriteFailure` deletes it |
+
+The metadata log's crash ordering was traced through the code and holds: the commit word follows the record, a source is freed
+after the record that moves it, and a start compacts before any address is reused. Netty's reference counts, the
+`/proc` field indexes and the system call constants were reviewed without consulting their sources; nothing was found.
+
+## Structure and names
+
+- `ModuleBoundariesTest` enforces the module boundaries. The largest class, `NodeConnection`, has 370 lines and one job.
+- No experiment switch remains. Two unused methods and three inline qualified names were removed.
+- About 35 methods of the owner and holder had a bare verb as their name, and now have a noun (9c61354). Bare verbs
+  remain on the ports, on collection-like classes and where the receiver is the noun, as in `Payload.release`.
+- Of 81 pairs of similar code, 80 match only in shape. One real repetition remains: `bench` and `system-tests` each
+  have a ten-line method that runs a command. Sharing it would add a public class to a module that users depend on.
+
+## Open
+
+- The simulated network never fills a send queue, so random seeds do not produce `BUSY` replies.
+- `SessionMaintenance` has one thread for each JVM. A deferred close blocks it for up to 5 s while a node is frozen,
+  which delays the reattachment of that JVM's idle sessions on other nodes. Found by reading, not reproduced.
