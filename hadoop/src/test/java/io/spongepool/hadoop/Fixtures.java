@@ -62,7 +62,15 @@ final class Fixtures {
     }
 
     static void assumeUserNamespaces() throws IOException, InterruptedException {
-        Process probe = new ProcessBuilder("unshare", "--map-root-user", "--net", "--mount", "true").start();
-        assumeTrue(probe.waitFor() == 0, "this user cannot create namespaces");
+        Process probe = new ProcessBuilder(
+                        "unshare",
+                        "--map-root-user",
+                        "--net",
+                        "--mount",
+                        "sh",
+                        "-c",
+                        "PATH=$PATH:/usr/sbin; ip link set lo up")
+                .start();
+        assumeTrue(probe.waitFor() == 0, "Needs user namespaces and iproute2");
     }
 }

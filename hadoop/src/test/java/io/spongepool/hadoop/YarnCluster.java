@@ -41,7 +41,9 @@ final class YarnCluster implements AutoCloseable {
     /** Starts one NodeManager for each Spongepool socket. */
     void startDaemons(List<Path> sockets) throws Exception {
         writeSiteConfiguration();
-        HadoopProcess resourceManager = startProcess(ResourceManager.class, List.of());
+        // The default is one directory under /tmp for all runs, which fails once another user has created it.
+        String attributeStore = "-Dyarn.node-attribute.fs-store.root-dir=" + directory.resolve("node-attributes");
+        HadoopProcess resourceManager = startProcess(ResourceManager.class, List.of(attributeStore));
         List<HadoopProcess> nodeManagers = new ArrayList<>();
         for (int index = 0; index < sockets.size(); index++) {
             nodeManagers.add(startProcess(

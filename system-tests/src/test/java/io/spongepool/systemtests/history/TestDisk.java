@@ -1,7 +1,6 @@
 package io.spongepool.systemtests.history;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +13,7 @@ final class TestDisk implements AutoCloseable {
     private final String device;
 
     TestDisk(Path mountPoint) throws IOException {
-        assumeTrue(System.getProperty("user.name").equals("root"), "Loop devices need root");
+        Prerequisites.assumeScriptSucceeds("mkfs.ext4 -V; unshare --mount losetup --find");
         this.mountPoint = Files.createDirectories(mountPoint);
         imageFile = Path.of(mountPoint + ".img");
         Commands.runCommand("mkfs.ext4", "-q", "-m0", "-b4096", imageFile, "1G");

@@ -1,7 +1,6 @@
 package io.spongepool.systemtests.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spongepool.node.cluster.ClusterBuilder;
 import java.io.IOException;
@@ -21,7 +20,7 @@ final class TestNetwork implements AutoCloseable {
     }
 
     void createNamespaces(ClusterBuilder builder, int nodeCount) throws IOException {
-        assumeTrue(System.getProperty("user.name").equals("root"), "Network namespaces need root");
+        Prerequisites.assumeScriptSucceeds("unshare --net ip link; unshare --net nft list tables");
         String bridgeNamespace = addNamespace("bridge");
         runShell(bridgeNamespace, "ip link add bridge0 up type bridge");
         for (int index = 0; index < nodeCount; index++) {
