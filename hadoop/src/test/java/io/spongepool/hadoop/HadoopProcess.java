@@ -30,6 +30,7 @@ final class HadoopProcess implements AutoCloseable {
         List<String> command = new ArrayList<>(commandPrefix);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(List.of(JVM_OPTIONS.split(" ")));
+        command.add("-Djava.io.tmpdir=" + logFile.getParent());
         command.addAll(List.of("-cp", classPath, mainClass));
         command.addAll(arguments);
         this.logFile = logFile;

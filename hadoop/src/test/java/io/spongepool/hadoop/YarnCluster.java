@@ -102,6 +102,9 @@ final class YarnCluster implements AutoCloseable {
         Configuration site = new Configuration(false);
         site.set("hadoop.tmp.dir", directory.resolve("tmp").toString());
         site.set(
+                "mapreduce.jobtracker.staging.root.dir",
+                directory.resolve("local-staging").toString());
+        site.set(
                 "yarn.app.mapreduce.am.staging-dir",
                 directory.resolve("staging").toString());
         site.set("mapreduce.framework.name", "yarn");
