@@ -71,7 +71,7 @@ public final class Testbed {
             if (node.diskRate() > 0 && ThrottledDisk.isSupported()) {
                 ThrottledDisk.mount(disk, node.diskBytes(), node.diskRate(), cleanup);
             } else if (node.diskRate() > 0) {
-                unenforcedLimits.add("disk rate (needs root, loop devices and cgroup v1)");
+                unenforcedLimits.add("disk rate (needs root, loop devices, e2fsprogs and cgroup v1)");
             }
         }
     }

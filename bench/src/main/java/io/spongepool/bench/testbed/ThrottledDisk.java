@@ -15,9 +15,10 @@ final class ThrottledDisk {
 
     private ThrottledDisk() {}
 
-    static boolean isSupported() {
+    static boolean isSupported() throws IOException {
         return Files.isWritable(ROOT_GROUP.resolve("blkio.throttle.write_bps_device"))
-                && Files.isWritable(Path.of("/dev/loop-control"));
+                && Files.isWritable(Path.of("/dev/loop-control"))
+                && !Commands.run("sh -c", "command -v mkfs.ext4; true").isEmpty();
     }
 
     /** Synchronized, since concurrent calls compete for the same free device. */
