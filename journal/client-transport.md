@@ -68,3 +68,10 @@ several files' blocks are the untried remedy.
 It took 70 to 187 ms under this load. A wrong guess: the first client read `/dev/urandom` and avoided lambdas. The class
 loading log showed that the JDK's selector and Unix socket classes start both `SecureRandom` and the lambda runtime anyway,
 which was about half of the client's time, so the plain code is back. In that log the reply of a new node took another 34 ms.
+
+## Interrupts while mapping
+
+A test found a 32 MiB read area still mapped after its session had closed. Clearing the interrupt status before
+`FileChannel.map` was not enough: an interrupt during the call makes it throw after the file is mapped, and nothing can
+unmap it then. Under constant interrupts, 561 of 5,000 calls failed and 244 mappings leaked. With the call on a
+short-lived thread of its own, none did. The read area is also freed when mapping the append area fails.

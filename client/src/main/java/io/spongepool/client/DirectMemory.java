@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Off-heap memory that is freed at once: an executor can open thousands of sessions between two garbage collections. */
 final class DirectMemory {
@@ -40,7 +42,26 @@ final class DirectMemory {
 
     /** Maps an existing file, which must have exactly {@code size} bytes. */
     static ByteBuffer mapFile(Path path, FileChannel.MapMode mode, int size) throws IOException {
-        boolean interrupted = Thread.interrupted();
+        // An interrupt makes FileChannel.map throw after it has mapped the file, and nothing can unmap it then.
+        CompletableFuture<ByteBuffer> result = new CompletableFuture<>();
+        new Thread(
+                        () -> {
+                            try {
+                                result.complete(mapInterruptibly(path, mode, size));
+                            } catch (IOException | RuntimeException | Error e) {
+                                result.completeExceptionally(e);
+                            }
+                        },
+                        "spongepool-map")
+                .start();
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            throw new IOException("Cannot map " + path, e);
+        }
+    }
+
+    private static ByteBuffer mapInterruptibly(Path path, FileChannel.MapMode mode, int size) throws IOException {
         try (FileChannel file = mode.equals(FileChannel.MapMode.READ_ONLY)
                 ? FileChannel.open(path)
                 : FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
@@ -48,10 +69,6 @@ final class DirectMemory {
                 throw new IOException(path + " has " + file.size() + " bytes; expected " + size);
             }
             return file.map(mode, 0, size);
-        } finally {
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
         }
     }
 

@@ -50,10 +50,15 @@ final class SharedMemorySetup {
             String prefix = WireText.decodeText(replyBody);
             ByteBuffer readArea = DirectMemory.mapFile(
                     Path.of(prefix.concat(".read")), FileChannel.MapMode.READ_ONLY, ProtocolLimits.READ_AREA_BYTES);
-            appendPool.setSharedArea(DirectMemory.mapFile(
-                    Path.of(prefix.concat(".append")),
-                    FileChannel.MapMode.READ_WRITE,
-                    ProtocolLimits.APPEND_AREA_BYTES));
+            try {
+                appendPool.setSharedArea(DirectMemory.mapFile(
+                        Path.of(prefix.concat(".append")),
+                        FileChannel.MapMode.READ_WRITE,
+                        ProtocolLimits.APPEND_AREA_BYTES));
+            } catch (IOException e) {
+                DirectMemory.freeBuffer(readArea);
+                throw e;
+            }
             readPool.setSharedArea(readArea);
             return true;
         } catch (IOException | InvalidPathException e) {
