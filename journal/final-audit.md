@@ -1,0 +1,55 @@
+# Final audit
+
+An audit of commit 51670b0 by a reviewer who wrote none of the code. Each check ran once. None found a violation.
+
+## Client histories on 20 machines
+
+Twenty virtual machines of 4 cores ran one node each, with TLS and the default timeouts. Twelve were lenders with pools
+of 256 MiB. Eight were owners with pools of 32 MiB and 96 MiB of disk, so that all four tiers held data. Each owner ran
+`LoadGenerator --tasks 2 --data 256m --rate 8m --duration 280s`. No stripe was degraded when a fault began, and each
+faulted lender held 255 MiB of lent memory. A power loss killed all processes and dropped unsynced disk writes; the
+tmpfs directory was deleted before the restart.
+
+| Start | Duration | Fault |
+|---|---|---|
+| 3 s | 20 s | SIGKILL of a lender |
+| 34 s | 19 s | Power loss of a lender that is also a tracker |
+| 65 s | 20 s | Pause of a lender |
+| 94 s | 20 s | Two-way partition of a lender |
+| 122 s | 15 s | Reclaim of all memory on a lender |
+| 141 s | 10 s | SIGKILL of an owner, whose tasks keep running |
+| 161 s | 15 s | Two-way partition of an owner |
+| 185 s | 12 s | Pause of an owner and its tasks |
+| 205 s | 15 s | One-way partition of a lender: its outbound packets are dropped |
+| 230 s | 10 s | Power loss of an owner and its tasks |
+
+`HistoryChecker` passed the record: 16 tasks, 80,180 calls, 16.4 GB written and 23.7 GB read.
+
+| [Promise](../docs/promises.md) | Result |
+|---|---|
+| P1, P2 | No failed call and no wrong byte. The nodes rebuilt about 2.1 GB from parity and repaired about 2,500 chunks. |
+| P3 | 256 MiB returned in 1.3 s. |
+| P4 | No refused write. |
+| P5 | All nodes were idle 12.9 s after the last task, and no chunk remained 46 s after the owner's power loss. |
+| P6 | The killed owner's calls blocked for 11.1 s and then succeeded. |
+| Liveness | The partitioned owner's reads blocked for 15.3 s. With a healthy owner, the longest call took 465 ms. |
+
+This run did not cover a full cluster (the boundary of P4), simultaneous faults, outages longer than a lease, corruption
+or saturation: the median CPU utilization was about 14%.
+
+## Simulator
+
+Seeds 0 to 99,999 passed, 5,000 on each machine, in 44 to 69 s.
+
+## The test change in 065dd58
+
+The commit changed `StorageFaultTest` after a failure that [history-checker.md](history-checker.md) describes. The test
+is as strict about the promises as before. The injected fault, the load options and the expectation of errors are
+unchanged, and `checkHistory` still calls `finishLoads`, so every remaining file is read and judged. All five affected
+cases passed.
+
+- `neverReturnsCorruptBytes` still requires `CORRUPT_CHUNKS_TOTAL > 0`, now within 60 s of load instead of after the
+  final reads; a timeout fails the test. The old timing was wrong: no promise requires detecting a copy that is not read.
+- `reclaimsCorruptLentMemory` now requires `CORRUPT_CHUNKS_TOTAL > 0` instead of `REBUILT_BYTES_TOTAL > 0`, which the
+  commit message omits. This is better evidence of the fault, because the injector's pause alone can cause a rebuild.
+  The rebuild is now checked only through its result: correct reads without errors.
