@@ -38,4 +38,5 @@ owners no disk space. The growth was still too low, and it was counted from the 
 free slots for a while. It is now counted from before the warm-up. The table predates that change.
 
 The goal of twice the best peer's throughput is missed on this VM: 1.2x with one task and 0.76x with 16. With 16 tasks all
-8 cores are busy for every store, so CPU time per byte decides. docs/performance.md has the current figures.
+8 cores are busy for every store, so CPU time per byte decides. On 32 cores the figures are 0.83x and 1.02x (docs/performance.md). The single-task case is not profiled;
+its write phase (4.1 s against Valkey's 2.8) matches the 2 GiB/s at which one file's appends, applied one at a time, reach staging.
