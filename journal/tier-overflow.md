@@ -13,7 +13,7 @@ Strict order remains as `placement.strict-tier-order`, for operators who must ke
 
 - **Why `peak` reaches 2.5x.** A node reports its disks as busy only while its own tasks saturate them, so the disks of
   owners that finish early become remote disks. Holders queue up to a second of disk puts instead of refusing them, which
-  would waste the link. The 15.7 GiB went 29% to remote memory, 40% to local disks and 31% to remote disks, and the write
+  would waste the link. The 16.5 GB went 29% to remote memory, 40% to local disks and 31% to remote disks, and the write
   phase ran at the summed rate of the disks.
 - **When to overflow.** Raising the threshold from 4 to 6 times the disk's rate, together with a larger read buffer, moved
   `fault` (pause) from 9.14 s to 8.93 s and did not help `peak`. 6 is kept; it still leaves the disk alone in `single`.
