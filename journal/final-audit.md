@@ -53,3 +53,11 @@ cases passed.
 - `reclaimsCorruptLentMemory` now requires `CORRUPT_CHUNKS_TOTAL > 0` instead of `REBUILT_BYTES_TOTAL > 0`, which the
   commit message omits. This is better evidence of the fault, because the injector's pause alone can cause a rebuild.
   The rebuild is now checked only through its result: correct reads without errors.
+
+## Fault cases and soak on one machine
+
+All 58 fault cases passed in one run on 8e6ad8b, which has the final `core`.
+
+The 60-minute soak passed on 42b5019, which predates several core fixes and the tuning: 412 tasks, 182 node faults and
+1,079,423 calls, of which the longest took 512 ms. Afterwards each node had 9 MB of live heap, 73 to 98 MB of anonymous
+memory, 94 to 96 descriptors, 2 MB on tmpfs and 8 KiB on disk. It has not been repeated on the final code.
