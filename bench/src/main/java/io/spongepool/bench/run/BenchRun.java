@@ -41,6 +41,7 @@ public final class BenchRun {
     private final List<Commands.Step<Long>> activities = new CopyOnWriteArrayList<>();
 
     private @Nullable ClusterMonitor monitor;
+    private @Nullable ReclaimMeter reclaimMeter;
 
     public BenchRun(Testbed testbed, Store store, EngineJob engineJob) {
         this.testbed = testbed;
@@ -78,6 +79,9 @@ public final class BenchRun {
         recorder.totals.put("network_bytes", (double) (countNetworkBytes() - initialNetworkBytes));
         if (monitor != null) {
             monitor.finish();
+        }
+        if (reclaimMeter != null) {
+            reclaimMeter.recordOwnTaskSlowdowns();
         }
         return recorder.createResult(testbed, store);
     }
@@ -152,7 +156,8 @@ public final class BenchRun {
         }
         if (deployment instanceof SpongepoolDeployment spongepool) {
             monitor = new ClusterMonitor(testbed, spongepool, recorder);
-            prepareFaults(new FaultInjector(testbed, spongepool, monitor, recorder), writers, faults);
+            reclaimMeter = new ReclaimMeter(testbed, spongepool, recorder);
+            prepareFaults(new FaultInjector(testbed, spongepool, monitor, reclaimMeter), writers, faults);
         }
     }
 
@@ -198,7 +203,7 @@ public final class BenchRun {
         if ((store == Store.DISK
                         || (store == Store.SPONGEPOOL && scenario.tasks().isEmpty()))
                 && !memoryGroups.containsKey(node)) {
-            testbed.createMemoryGroup().ifPresent(group -> memoryGroups.put(node, group));
+            testbed.createMemoryGroup("page cache size").ifPresent(group -> memoryGroups.put(node, group));
         }
         MemoryGroup group = memoryGroups.get(node);
         return group == null ? List.of() : group.getCommandPrefix();

@@ -2,6 +2,7 @@ package io.spongepool.bench.run;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.bench.scenario.FaultSpec;
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.testbed.Testbed;
 import java.io.IOException;
@@ -53,18 +54,24 @@ final class ClusterMonitor {
         }
     }
 
-    /** Returns the fullest lenders among {@code candidates}, and stops sampling them if they become unavailable. */
-    synchronized List<NodeSpec> selectTargets(List<NodeSpec> candidates, int count, boolean unavailable)
-            throws IOException {
+    /** Returns the fullest lenders among the fault's candidates, and stops sampling them if they become unavailable. */
+    synchronized List<NodeSpec> selectTargets(FaultSpec fault, int count, boolean unavailable) throws IOException {
         sampleNodes();
         List<NodeSpec> targets = listHealthyNodes().stream()
-                .filter(candidates::contains)
+                .filter(fault.candidates()::contains)
                 .sorted(Comparator.comparingLong(node -> -getMetric(node, "LENT_BYTES")))
                 .limit(count)
                 .toList();
         recorder.recordMaximum("fault_target_lent_bytes", (double) targets.stream()
                 .mapToLong(node -> getMetric(node, "LENT_BYTES"))
                 .sum());
+        for (NodeSpec node : targets) {
+            long lentBytes = getMetric(node, "LENT_BYTES");
+            if (lentBytes < fault.minLentBytes()) {
+                recorder.errors.add("Node " + node.index() + " lent " + lentBytes
+                        + " bytes at the fault, below its min-lent of " + fault.minLentBytes());
+            }
+        }
         if (unavailable) {
             faultyNodes.addAll(targets);
         }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.DoubleStream;
 
 /** Collects the results of a run from several threads. */
 final class RunRecorder {
@@ -21,6 +22,10 @@ final class RunRecorder {
 
     void recordMaximum(String name, double value) {
         measurements.merge(name, value, Math::max);
+    }
+
+    void recordMean(String name, DoubleStream values) {
+        values.average().ifPresent(mean -> recordMaximum(name, mean));
     }
 
     void recordSecondsSince(String name, long startNanos) {

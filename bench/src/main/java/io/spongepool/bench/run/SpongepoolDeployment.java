@@ -3,6 +3,7 @@ package io.spongepool.bench.run;
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.scenario.Scenario;
 import io.spongepool.bench.testbed.HostShare;
+import io.spongepool.bench.testbed.MemoryGroup;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.bench.testbed.VirtualNetwork;
 import io.spongepool.core.api.CoreSettings;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,11 @@ import java.util.stream.Collectors;
 public final class SpongepoolDeployment implements Deployment {
     private static final int SEED_COUNT = 3;
 
-    final LocalCluster cluster;
+    /** For the JVMs of a node and its own task, and for the kernel's buffers. */
+    private static final long MACHINE_OVERHEAD_BYTES = 1L << 30;
+
+    private final LocalCluster cluster;
+    private final Map<NodeSpec, MemoryGroup> machineGroups = new HashMap<>();
     private final Testbed testbed;
 
     SpongepoolDeployment(Testbed testbed) throws IOException {
@@ -33,9 +39,15 @@ public final class SpongepoolDeployment implements Deployment {
         for (NodeSpec node : testbed.nodes) {
             int index = testbed.nodes.indexOf(node);
             createSettings(testbed, node).forEach((key, value) -> builder.setting(index, key, value));
-            testbed.getNetwork()
-                    .ifPresent(network -> builder.commandPrefix(index, network.getCommandPrefix(node))
-                            .setting(index, "node.host", VirtualNetwork.getAddress(node)));
+            if (node.ownTaskBytes() > 0) {
+                createMachineGroup(node);
+            }
+            List<String> prefix = new ArrayList<>(getCgroupPrefix(node));
+            testbed.getNetwork().ifPresent(network -> {
+                prefix.addAll(network.getCommandPrefix(node));
+                builder.setting(index, "node.host", VirtualNetwork.getAddress(node));
+            });
+            builder.commandPrefix(index, prefix);
         }
         // Registered first, since an interrupted start leaves processes too.
         testbed.cleanup.defer(
@@ -61,6 +73,12 @@ public final class SpongepoolDeployment implements Deployment {
         }
     }
 
+    /** Returns a command that executes its arguments in the cgroup of {@code node}. */
+    List<String> getCgroupPrefix(NodeSpec node) {
+        MemoryGroup group = machineGroups.get(node);
+        return group == null ? List.of() : group.getCommandPrefix();
+    }
+
     LocalNode getNode(NodeSpec node) {
         return cluster.getNode(testbed.nodes.indexOf(node));
     }
@@ -73,6 +91,19 @@ public final class SpongepoolDeployment implements Deployment {
     @Override
     public List<Path> listMemoryDirectories() {
         return cluster.getNodes().stream().map(LocalNode::getMemoryDirectory).toList();
+    }
+
+    private void createMachineGroup(NodeSpec node) throws IOException {
+        MemoryGroup group = testbed.createMemoryGroup("memory of a lender with its own task")
+                .orElse(null);
+        if (group != null) {
+            // The pool leaves an eighth of its cgroup as headroom.
+            group.limitGrowth(
+                    (getNodeMemoryBytes(testbed.scenario, node) + node.ownTaskBytes() + MACHINE_OVERHEAD_BYTES)
+                            * 8
+                            / 7);
+            machineGroups.put(node, group);
+        }
     }
 
     private static Map<String, String> createSettings(Testbed testbed, NodeSpec node) {

@@ -75,9 +75,8 @@ final class TaskProcess {
         for (String line = readLine(process); line != null; line = readLine(process)) {
             if (line.equals(TaskMain.WRITTEN)) {
                 markWritten(writers);
-            } else if (line.equals(TaskMain.WAITING)) {
-                faults.await();
-                sendLine("");
+            } else if (line.equals(TaskMain.FAULT_QUERY)) {
+                sendLine(String.valueOf(faults.getCount() > 0));
             } else if (line.startsWith("{")) {
                 TaskResult result = JSON.fromJson(line, TaskResult.class);
                 recorder.tasks.add(result);

@@ -10,8 +10,10 @@ import java.util.List;
  * @param atMillis the time after the start, or {@link #AFTER_WRITES}
  * @param count how many of {@code candidates} are hit, fullest lender first
  * @param durationMillis when the fault is undone, or 0 for never
+ * @param minLentBytes what each affected node must lend at that time for the run to be valid
  */
-public record FaultSpec(Action action, long atMillis, List<NodeSpec> candidates, int count, long durationMillis) {
+public record FaultSpec(
+        Action action, long atMillis, List<NodeSpec> candidates, int count, long durationMillis, long minLentBytes) {
     public static final long AFTER_WRITES = -1;
 
     /** What happens to the node. */
@@ -45,7 +47,8 @@ public record FaultSpec(Action action, long atMillis, List<NodeSpec> candidates,
                     properties.getCount(prefix + "count", 1, 1, candidates.size()),
                     properties
                             .parse(prefix + "duration", "0s", Units::parseDuration)
-                            .toMillis()));
+                            .toMillis(),
+                    properties.parse(prefix + "min-lent", "0", Units::parseSize)));
         }
         return faults;
     }

@@ -11,11 +11,14 @@ public record NodeSpec(
         String group,
         int rack,
         long memoryBytes,
+        long ownTaskBytes,
         long linkRate,
         int diskCount,
         long diskRate,
         long diskBytes,
         boolean diskJob) {
+    private static final long MAX_OWN_TASK_BYTES = 8L << 30;
+
     static List<NodeSpec> parseAll(ScenarioProperties properties) {
         int rackCount = properties.getCount("rack.count", 1, 1, 250);
         List<NodeSpec> nodes = new ArrayList<>();
@@ -28,12 +31,14 @@ public record NodeSpec(
             Distribution diskSize = parseInherited(properties, prefix, "disk-size", "32 GiB", Units::parseSize);
             int diskCount = properties.getCount(prefix + "disks", properties.getCount("nodes.disks", 1, 1, 64), 1, 64);
             boolean diskJob = properties.getFlag(prefix + "disk-job", false);
+            long ownTaskBytes = properties.getSize(prefix + "own-task", "0", MAX_OWN_TASK_BYTES);
             for (int index = 0; index < count; index++) {
                 nodes.add(new NodeSpec(
                         nodes.size(),
                         group,
                         nodes.size() % rackCount,
                         memory.getValue(index, count),
+                        ownTaskBytes,
                         link.getValue(index, count),
                         diskCount,
                         diskRate.getValue(index, count),

@@ -2,6 +2,7 @@ package io.spongepool.bench.scenario;
 
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.PropertiesFile;
+import io.spongepool.node.config.Units;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -89,6 +90,10 @@ public final class ScenarioProperties {
         return parse(key, String.valueOf(defaultValue), text -> (int) checkRange(Integer.parseInt(text), min, max));
     }
 
+    long getSize(String key, String defaultValue, long maxBytes) {
+        return parse(key, defaultValue, text -> (long) checkRange((double) Units.parseSize(text), 0, maxBytes));
+    }
+
     double getFraction(String key, double defaultValue) {
         return parse(key, String.valueOf(defaultValue), text -> checkRange(Double.parseDouble(text), 0, 1));
     }
@@ -113,7 +118,7 @@ public final class ScenarioProperties {
         }
     }
 
-    private static double checkRange(double value, int min, int max) {
+    private static double checkRange(double value, long min, long max) {
         if (!(value >= min && value <= max)) {
             throw new IllegalArgumentException("expected a number from " + min + " to " + max);
         }

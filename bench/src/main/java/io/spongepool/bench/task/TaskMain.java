@@ -19,14 +19,19 @@ public final class TaskMain implements Workload.Checkpoints {
     public static final String READY = "ready";
     public static final String WRITTEN = "written";
 
-    /** Answered with a line once all faults are over. */
-    public static final String WAITING = "waiting";
+    /** Answered with {@code true} until all faults are over. */
+    public static final String FAULT_QUERY = "faults-pending";
+
+    private static final long FAULT_QUERY_INTERVAL_NANOS = 100_000_000;
 
     private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     private final TaskSpec task;
+    private boolean faultsPending;
+    private long nextQueryNanos = System.nanoTime();
 
     private TaskMain(TaskSpec task) {
         this.task = task;
+        this.faultsPending = task.waitsForFaults();
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -55,11 +60,13 @@ public final class TaskMain implements Workload.Checkpoints {
     }
 
     @Override
-    public void beforeDelete() throws IOException {
-        if (task.waitsForFaults()) {
-            System.out.println(WAITING);
-            input.readLine();
+    public boolean hasPendingFaults() throws IOException {
+        if (faultsPending && System.nanoTime() - nextQueryNanos >= 0) {
+            System.out.println(FAULT_QUERY);
+            faultsPending = Boolean.parseBoolean(input.readLine());
+            nextQueryNanos = System.nanoTime() + FAULT_QUERY_INTERVAL_NANOS;
         }
+        return faultsPending;
     }
 
     private Workload.StoreFactory createStoreFactory(Store store, List<String> addresses) throws IOException {

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /** Runs one task attempt against a store, timing every call and verifying every byte. */
 final class Workload {
@@ -28,12 +27,19 @@ final class Workload {
         /** Returns false if the attempt is to be killed now. */
         boolean onWritten() throws IOException;
 
-        void beforeDelete() throws IOException;
+        /** Returns true while the attempt must keep its files. */
+        boolean hasPendingFaults() throws IOException;
     }
 
     /** Opens the store, which counts as spill time. */
     interface StoreFactory {
         SpillStore open() throws IOException;
+    }
+
+    /** Receives the length of each read. */
+    private interface ReadListener {
+        /** Returns false to close the reader. */
+        boolean onRead(int length) throws IOException;
     }
 
     private record Run(int id, long length) {}
@@ -110,11 +116,12 @@ final class Workload {
         if (task.pattern() == TaskSpec.Pattern.MERGE) {
             reduceRunCount(store, runs);
             scanRuns(store, List.copyOf(runs));
-            checkpoints.beforeDelete();
+            readUntilFaultsEnd(store, List.copyOf(runs), checkpoints);
             deleteRuns(store, runs);
             return true;
         }
-        checkpoints.beforeDelete();
+        readUntilFaultsEnd(
+                store, task.pattern() == TaskSpec.Pattern.FILES ? List.of() : List.copyOf(runs), checkpoints);
         for (Run run : runs) {
             if (task.pattern() == TaskSpec.Pattern.FILES) {
                 writeRuns(store, List.of(run));
@@ -134,7 +141,7 @@ final class Workload {
             Run merged =
                     new Run(fileCount++, inputs.stream().mapToLong(Run::length).sum());
             RunWriter writer = new RunWriter(store, merged);
-            readRuns(store, inputs, 1, writer);
+            readRuns(store, inputs, 1, writer::append);
             deleteRuns(store, inputs);
             runs.add(merged);
         }
@@ -155,24 +162,35 @@ final class Workload {
 
     private void scanRuns(SpillStore store, List<Run> runs) throws IOException {
         for (int scan = 0; scan < task.scanCount(); scan++) {
-            readRuns(store, runs, task.readFraction(), null);
+            readRuns(store, runs, task.readFraction(), length -> true);
         }
     }
 
+    /** Keeps the store under load, and then verifies every byte. The baseline has no faults, so this is not spill time. */
+    private void readUntilFaultsEnd(SpillStore store, List<Run> runs, Checkpoints checkpoints) throws IOException {
+        if (!checkpoints.hasPendingFaults()) {
+            return;
+        }
+        long spillNanos = blockedNanos;
+        while (checkpoints.hasPendingFaults()) {
+            if (runs.isEmpty()) {
+                LockSupport.parkNanos(10_000_000);
+            }
+            readRuns(store, runs, 1, length -> checkpoints.hasPendingFaults());
+        }
+        readRuns(store, runs, 1, length -> true);
+        blockedNanos = spillNanos;
+    }
+
     /** Reads all runs at the same relative speed, as a merge of uniformly distributed keys does. */
-    private void readRuns(SpillStore store, List<Run> runs, double fraction, @Nullable RunWriter output)
-            throws IOException {
+    private void readRuns(SpillStore store, List<Run> runs, double fraction, ReadListener listener) throws IOException {
         Queue<RunReader> readers = new PriorityQueue<>(Comparator.comparingDouble(RunReader::getProgress));
         for (Run run : runs) {
             readers.add(new RunReader(store, run));
         }
         while (!readers.isEmpty()) {
             RunReader reader = readers.remove();
-            int length = reader.readNext();
-            if (output != null) {
-                output.append(length);
-            }
-            if (reader.getProgress() < fraction) {
+            if (listener.onRead(reader.readNext()) && reader.getProgress() < fraction) {
                 readers.add(reader);
             } else {
                 close(reader.input);

@@ -45,11 +45,12 @@ public final class Testbed {
                 .toList();
     }
 
-    public Optional<MemoryGroup> createMemoryGroup() throws IOException {
+    /** Returns a new cgroup, or reports {@code limitName} as not enforced. */
+    public Optional<MemoryGroup> createMemoryGroup(String limitName) throws IOException {
         if (MemoryGroup.isSupported()) {
             return Optional.of(MemoryGroup.create(cleanup));
         }
-        unenforcedLimits.add("page cache size (needs root and cgroup v1)");
+        unenforcedLimits.add(limitName + " (needs root and cgroup v1)");
         return Optional.empty();
     }
 

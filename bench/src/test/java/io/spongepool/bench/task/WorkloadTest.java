@@ -6,8 +6,10 @@ import io.spongepool.bench.scenario.Scenario;
 import io.spongepool.bench.scenario.ScenarioProperties;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WorkloadTest {
     @TempDir
     Path directory;
+
+    /** The fault ends after this many queries, and truncates the last run then. */
+    private int remainingFaultQueries;
 
     @ParameterizedTest
     @CsvSource({"merge, 4, 8, 4", "merge, 3, 12, 5", "partition, 4, 8, 4", "files, 4, 8, 4"})
@@ -64,6 +69,17 @@ class WorkloadTest {
         assertThat(result.mismatches()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"merge, 1", "partition, 2"})
+    void verifiesAllRunsAgainAfterFaultsEnd(String pattern, int expectedMismatches) throws IOException {
+        remainingFaultQueries = 20;
+
+        TaskResult result = runWorkload(pattern, 4, content -> content);
+
+        assertThat(result.error()).isEmpty();
+        assertThat(result.mismatches()).isEqualTo(expectedMismatches);
+    }
+
     /** Runs a task of four runs, and applies {@code corruption} to the first between the writes and the reads. */
     private TaskResult runWorkload(String pattern, int fanIn, UnaryOperator<byte[]> corruption) throws IOException {
         Scenario scenario = Scenario.parse(
@@ -94,7 +110,14 @@ class WorkloadTest {
             }
 
             @Override
-            public void beforeDelete() {}
+            public boolean hasPendingFaults() throws IOException {
+                if (remainingFaultQueries > 0 && --remainingFaultQueries == 0) {
+                    try (FileChannel file = FileChannel.open(directory.resolve("task-3"), StandardOpenOption.WRITE)) {
+                        file.truncate(file.size() - 1);
+                    }
+                }
+                return remainingFaultQueries > 0;
+            }
         };
         return new Workload(scenario.tasks().get(0))
                 .run(() -> new LocalFileStore(List.of(directory.toString()), "task"), checkpoints);
