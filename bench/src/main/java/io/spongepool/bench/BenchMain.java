@@ -9,13 +9,14 @@ import io.spongepool.bench.run.EngineJob;
 import io.spongepool.bench.run.RunResult;
 import io.spongepool.bench.run.SpongepoolDeployment;
 import io.spongepool.bench.scenario.Scenario;
-import io.spongepool.bench.scenario.ScenarioProperties;
 import io.spongepool.bench.scenario.Store;
 import io.spongepool.bench.testbed.Cleanup;
 import io.spongepool.bench.testbed.HostShare;
 import io.spongepool.bench.testbed.Testbed;
+import io.spongepool.node.admin.Text;
 import io.spongepool.node.config.Units;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -104,8 +105,7 @@ public final class BenchMain implements Callable<Integer> {
         System.exit(new CommandLine(new BenchMain())
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((error, command, parsed) -> {
-                    System.err.println("spongepool bench: "
-                            + (error instanceof IllegalArgumentException ? error.getMessage() : error));
+                    System.err.println("spongepool bench: " + Text.describeError(error));
                     return error instanceof IllegalArgumentException ? 2 : 1;
                 })
                 .execute(arguments));
@@ -132,8 +132,7 @@ public final class BenchMain implements Callable<Integer> {
         return HostResult.extractRuns(results);
     }
 
-    private List<RunResult> runScenario() throws IOException, InterruptedException {
-        List<Scenario> scenarios = loadVariants();
+    private HostShare createHostShare(List<Scenario> scenarios) {
         HostShare share = new HostShare(
                 hostOptions.hosts,
                 hostOptions.index,
@@ -150,6 +149,15 @@ public final class BenchMain implements Callable<Integer> {
                 && (scenarios.size() > 1 || scenarios.get(0).stores().size() > 1)) {
             throw new IllegalArgumentException(
                     "With --hosts, select one run with --variant NAME and --set stores=STORE");
+        }
+        return share;
+    }
+
+    private List<RunResult> runScenario() throws IOException, InterruptedException {
+        List<Scenario> scenarios = loadVariants();
+        HostShare share = createHostShare(scenarios);
+        if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+            throw new IllegalArgumentException("--dir " + directory + " is not a writable directory");
         }
         List<RunResult> results = new ArrayList<>();
         try (Cleanup cleanup = Cleanup.createRoot()) {
@@ -175,14 +183,9 @@ public final class BenchMain implements Callable<Integer> {
         if (inputs.size() > 1) {
             throw new IllegalArgumentException("Expected one scenario, but got " + inputs);
         }
-        Map<String, ScenarioProperties> variants =
-                ScenarioProperties.load(inputs.get(0), overrides).expandVariants();
-        if (!variants.keySet().containsAll(variantNames)) {
-            throw new IllegalArgumentException("--variant must be one of " + variants.keySet());
-        }
-        return variants.entrySet().stream()
-                .filter(entry -> variantNames.isEmpty() || variantNames.contains(entry.getKey()))
-                .map(entry -> Scenario.parse(entry.getKey(), entry.getValue()))
-                .toList();
+        return Scenario.loadVariants(
+                inputs.get(0),
+                overrides,
+                variantNames.stream().map(String::strip).toList());
     }
 }

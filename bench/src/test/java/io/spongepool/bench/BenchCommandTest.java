@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
-import io.spongepool.bench.testbed.Commands;
 import io.spongepool.node.cluster.Launcher;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
@@ -105,6 +105,61 @@ class BenchCommandTest {
     }
 
     @Test
+    void removesTestbedAfterSignalDuringSetUp() throws Exception {
+        Process process = startScenario(
+                "--set=nodes.disks=8", "--set=nodes.disk-rate=64 MiB/s", "--set=tasks.reducer.repeat-for=200s");
+        await().atMost(Duration.ofMinutes(2))
+                .pollInterval(Duration.ofMillis(5))
+                .ignoreExceptions()
+                .until(() -> {
+                    try (Stream<Path> paths = Files.walk(testbedDirectory, 2)) {
+                        return paths.count() > 2;
+                    }
+                });
+
+        process.destroy();
+        process.waitFor();
+
+        assertThat(testbedDirectory).isEmptyDirectory();
+        assertThat(Commands.runCommand("sh", "-c", "cat /proc/mounts /sys/block/*/loop/backing_file; true"))
+                .doesNotContain(testbedDirectory.toString());
+    }
+
+    @Test
+    void measuresReclaimAndItsEffectOnOtherJobs() throws Exception {
+        JsonObject report = readReport(startScenario(
+                "--json",
+                "--set=stores=spongepool",
+                "--set=setting.placement.strict-tier-order=true",
+                "--set=nodes.lenders.own-task=16m",
+                "--set=nodes.owners.disk-job=true",
+                "--set=nodes.owners.disk-rate=64 MiB/s",
+                "--set=tasks.reducer.wait-for-faults=true",
+                "--set=fault.lender.action=reclaim",
+                "--set=fault.lender.min-lent=1m"));
+
+        JsonObject summary = getSummary(report, "spongepool");
+        assertThat(summary.getAsJsonObject("counters").keySet())
+                .containsAnyOf("EVICTED_BYTES_TOTAL", "MOVED_BYTES_TOTAL");
+        JsonObject measurements = summary.getAsJsonObject("measurements");
+        assertThat(measurements.get("reclaim_seconds").getAsDouble())
+                .isStrictlyBetween(
+                        0.0, measurements.get("last_task_end_seconds").getAsDouble());
+        assertThat(measurements.get("own_task_slowdown").getAsDouble()).isLessThan(1);
+        assertThat(measurements.get("disk_job_slowdown.owners").getAsDouble()).isLessThan(1);
+    }
+
+    @Test
+    void failsIfFaultTargetIsNotFull() throws Exception {
+        Process process = startScenario(
+                "--set=stores=spongepool", "--set=fault.lender.action=reclaim", "--set=fault.lender.min-lent=1g");
+
+        assertThat(process.inputReader(StandardCharsets.UTF_8).lines())
+                .anyMatch(line -> line.contains("below its min-lent"));
+        assertThat(process.waitFor()).isEqualTo(1);
+    }
+
+    @Test
     void rejectsTruncatedResultFile() throws Exception {
         assertThat(startBench("--merge", Files.createFile(directory.resolve("empty.json")))
                         .waitFor())
@@ -137,7 +192,7 @@ class BenchCommandTest {
     @Test
     @Tag("long")
     void mergesResultsOfAllHostsAndRejectsFewer() throws Exception {
-        Commands.run("env", Launcher.getScript(), "credentials", "generate", "--dir", directory.resolve("tls"));
+        Commands.runCommand(Launcher.getScript(), "credentials", "generate", "--dir", directory.resolve("tls"));
         long startSeconds = Instant.now().getEpochSecond() + 45;
         int port;
         try (ServerSocket socket = new ServerSocket(0)) {

@@ -66,7 +66,7 @@ final class ClusterCommand {
                     .memoryBytes(memoryBytes)
                     .diskBytes(diskBytes)
                     .nodesPerMachine(nodesPerMachine);
-            settings.forEach(builder::setting);
+            settings.forEach((key, value) -> builder.setting(key.strip(), value.strip()));
             // A session of its own keeps a node from getting the terminal's SIGINT and SIGHUP.
             IntStream.range(0, nodeCount).forEach(index -> builder.commandPrefix(index, List.of("setsid")));
             LocalCluster cluster = builder.start();

@@ -73,8 +73,7 @@ final class InitCommand implements Callable<Integer> {
     private String createConfigText() {
         StringBuilder text =
                 new StringBuilder("# One file serves all workers. docs/configuration.md lists every setting.\n");
-        settings.forEach(
-                (key, value) -> text.append(LocalNode.formatSetting(key, value)).append('\n'));
+        text.append(LocalNode.formatSettings(settings));
         for (Setting<?> setting : TEMPLATE_SETTINGS) {
             if (!settings.containsKey(setting.key())) {
                 text.append('\n').append(setting.description().replaceAll("(.{1,100})(?: |$)", "# $1\n"));

@@ -2,6 +2,7 @@ package io.spongepool.bench.report;
 
 import io.spongepool.bench.run.RunResult;
 import io.spongepool.bench.scenario.Store;
+import io.spongepool.node.config.Units;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ public record Report(
         long mismatches,
         List<String> unenforcedLimits,
         Map<String, Variant> variants) {
+    /** Prefixes of the measurements that only faults and other jobs produce. */
+    private static final Pattern TABLE_MEASUREMENTS = Pattern.compile("disk_job_|own_task_|reclaim_|repair_");
+
     /** {@code speedup} compares Spongepool with the fastest other store, apart from the RAM disk, which is the limit. */
     public record Variant(@Nullable Double speedup, boolean headline, Map<String, RunSummary> stores) {}
 
@@ -66,6 +71,17 @@ public record Report(
                     run.networkBytesPerSpilledByte(),
                     run.callMillis().get("p100"),
                     ratio));
+            run.measurements().forEach((key, value) -> {
+                if (TABLE_MEASUREMENTS.matcher(key).lookingAt()) {
+                    table.append(String.format(
+                            Locale.ROOT,
+                            "  %s: %s%n",
+                            key,
+                            key.endsWith("_bytes")
+                                    ? Units.formatSize(value.longValue())
+                                    : String.format(Locale.ROOT, "%.3f", value)));
+                }
+            });
             run.errors().stream()
                     .limit(10)
                     .forEach(error -> table.append("  error: ").append(error).append('\n'));

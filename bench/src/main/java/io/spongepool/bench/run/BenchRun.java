@@ -5,14 +5,13 @@ import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.scenario.Scenario;
 import io.spongepool.bench.scenario.Store;
 import io.spongepool.bench.scenario.TaskSpec;
-import io.spongepool.bench.testbed.Commands;
-import io.spongepool.bench.testbed.MemoryGroup;
+import io.spongepool.bench.testbed.Concurrency;
 import io.spongepool.bench.testbed.Testbed;
+import io.spongepool.node.admin.Text;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,21 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class BenchRun {
     static final Path TMPFS = Path.of("/dev/shm");
 
-    /** What a task's JVM allocates outside its heap after it starts, mostly for the JIT compiler. */
-    private static final long JVM_GROWTH_BYTES = 24 << 20;
-
-    /** Lets the compile queues drain after the warm-up. */
-    private static final long SETTLE_MILLIS = 3000;
-
     private final Testbed testbed;
     private final Scenario scenario;
     private final Store store;
     private final EngineJob engineJob;
     private final RunRecorder recorder = new RunRecorder();
-    private final Map<NodeSpec, MemoryGroup> memoryGroups = new HashMap<>();
+    private final PageCacheLimits pageCacheLimits;
 
     /** The activities that start together; each receives the start time in epoch milliseconds. */
-    private final List<Commands.Step<Long>> activities = new CopyOnWriteArrayList<>();
+    private final List<Concurrency.Step<Long>> activities = new CopyOnWriteArrayList<>();
 
     private @Nullable ClusterMonitor monitor;
     private @Nullable ReclaimMeter reclaimMeter;
@@ -48,6 +41,7 @@ public final class BenchRun {
         this.scenario = testbed.scenario;
         this.store = store;
         this.engineJob = engineJob;
+        this.pageCacheLimits = new PageCacheLimits(testbed, store);
     }
 
     public RunResult run() throws IOException, InterruptedException {
@@ -57,12 +51,9 @@ public final class BenchRun {
         // Memory counts from here, since a store may keep pages from the warm-up for reuse.
         HostUsage usage = new HostUsage(recorder, servers, deployment.listMemoryDirectories());
         if (!servers.isEmpty()) {
-            warmUp(deployment);
+            WarmUp.runTasks(testbed, store, deployment, recorder);
         }
-        List<DiskJob> diskJobs = new CopyOnWriteArrayList<>();
-        Commands.runConcurrently(
-                testbed.nodes.stream().filter(NodeSpec::diskJob).toList(),
-                node -> diskJobs.add(new DiskJob(testbed.getDisks(node).get(0), testbed.cleanup)));
+        DiskJobs diskJobs = new DiskJobs(testbed);
         prepareActivities(deployment);
         waitForOtherHosts();
 
@@ -71,14 +62,15 @@ public final class BenchRun {
             monitor.sampleNodes();
         }
         usage.resetCpuTimes();
-        diskJobs.forEach(DiskJob::startMeasurement);
+        diskJobs.startMeasurement();
         long initialNetworkBytes = countNetworkBytes();
         runActivities(usage);
         usage.sampleUsage();
-        diskJobs.forEach(job -> recorder.recordMaximum("disk_job_slowdown", job.getSlowdown()));
+        diskJobs.recordSlowdowns(recorder);
         recorder.totals.put("network_bytes", (double) (countNetworkBytes() - initialNetworkBytes));
         if (monitor != null) {
-            monitor.finish();
+            monitor.waitForCleanup();
+            monitor.recordNodeResults();
         }
         if (reclaimMeter != null) {
             reclaimMeter.recordOwnTaskSlowdowns();
@@ -105,29 +97,6 @@ public final class BenchRun {
         };
     }
 
-    private void warmUp(Deployment deployment) throws IOException, InterruptedException {
-        if (scenario.warmUp().isZero()) {
-            return;
-        }
-        RunRecorder warmUpRecorder = new RunRecorder();
-        CountDownLatch open = new CountDownLatch(0);
-        Commands.runConcurrently(
-                testbed.nodes.stream()
-                        .filter(node -> node.group().equals("owners"))
-                        .toList(),
-                node -> {
-                    TaskSpec task = TaskSpec.createWarmUp(
-                            node.index(), SpongepoolDeployment.getNodeMemoryBytes(scenario, node), scenario.warmUp());
-                    new TaskProcess(task, List.of(), store, deployment.getAddresses(node), testbed.cleanup)
-                            .run(System.currentTimeMillis(), open, open, warmUpRecorder);
-                });
-        recorder.errors.addAll(warmUpRecorder.errors);
-        warmUpRecorder.tasks.stream()
-                .filter(task -> task.mismatches() > 0 || !task.error().isEmpty())
-                .forEach(recorder.tasks::add);
-        Thread.sleep(SETTLE_MILLIS);
-    }
-
     private void prepareActivities(Deployment deployment) throws IOException, InterruptedException {
         List<TaskSpec> tasks = scenario.tasks().stream()
                 .filter(task -> testbed.share.isLocal(task.nodeIndex()))
@@ -135,25 +104,20 @@ public final class BenchRun {
         CountDownLatch writers = new CountDownLatch(tasks.size());
         CountDownLatch faults =
                 new CountDownLatch(store == Store.SPONGEPOOL ? scenario.faults().size() : 0);
-        Commands.runConcurrently(tasks, task -> {
+        Concurrency.runConcurrently(tasks, task -> {
             NodeSpec node = scenario.nodes().get(task.nodeIndex());
             TaskProcess process = new TaskProcess(
-                    task, getCommandPrefix(node), store, deployment.getAddresses(node), testbed.cleanup);
+                    task,
+                    pageCacheLimits.getCommandPrefix(node),
+                    store,
+                    deployment.getAddresses(node),
+                    testbed.cleanup);
             activities.add(startMillis -> process.run(startMillis, writers, faults, recorder));
         });
         if (scenario.tasks().isEmpty()) {
             prepareEngineJob(deployment);
         }
-        for (Map.Entry<NodeSpec, MemoryGroup> entry : memoryGroups.entrySet()) {
-            long taskCount = tasks.stream()
-                    .filter(task -> task.nodeIndex() == entry.getKey().index())
-                    .count();
-            long cacheBytes =
-                    store == Store.DISK ? SpongepoolDeployment.getNodeMemoryBytes(scenario, entry.getKey()) : 0;
-            entry.getValue()
-                    .limitGrowth(cacheBytes
-                            + (tasks.isEmpty() ? scenario.job().memoryBytes() : taskCount * JVM_GROWTH_BYTES));
-        }
+        pageCacheLimits.applyLimits();
         if (deployment instanceof SpongepoolDeployment spongepool) {
             monitor = new ClusterMonitor(testbed, spongepool, recorder);
             reclaimMeter = new ReclaimMeter(testbed, spongepool, recorder);
@@ -179,11 +143,8 @@ public final class BenchRun {
     }
 
     private void prepareEngineJob(Deployment deployment) throws IOException {
-        NodeSpec node = testbed.nodes.stream()
-                .filter(spec -> spec.group().equals("owners"))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("job.command needs a node group named owners"));
-        List<String> prefix = getCommandPrefix(node);
+        NodeSpec node = NodeSpec.selectGroup(testbed.nodes, "owners").get(0);
+        List<String> prefix = pageCacheLimits.getCommandPrefix(node);
         String address = deployment.getAddresses(node).get(0);
         boolean spongepool = store == Store.SPONGEPOOL;
         Map<String, String> environment = Map.of(
@@ -196,17 +157,6 @@ public final class BenchRun {
                 "SCRATCH_DIRECTORY",
                 testbed.cleanup.createDirectory(testbed.directory).toString());
         activities.add(startMillis -> recorder.tasks.add(engineJob.run(scenario.job(), prefix, environment)));
-    }
-
-    /** Only processes that write local files need a cgroup: a node's settings bound its memory, and its disk I/O is direct. */
-    private synchronized List<String> getCommandPrefix(NodeSpec node) throws IOException {
-        if ((store == Store.DISK
-                        || (store == Store.SPONGEPOOL && scenario.tasks().isEmpty()))
-                && !memoryGroups.containsKey(node)) {
-            testbed.createMemoryGroup("page cache size").ifPresent(group -> memoryGroups.put(node, group));
-        }
-        MemoryGroup group = memoryGroups.get(node);
-        return group == null ? List.of() : group.getCommandPrefix();
     }
 
     private void waitForOtherHosts() throws InterruptedException {
@@ -241,9 +191,12 @@ public final class BenchRun {
             }
             recorder.recordSecondsSince("wall_seconds", startNanos);
         });
-        Commands.runConcurrently(activities, activity -> {
+        Concurrency.runConcurrently(activities, activity -> {
             try {
                 activity.run(startMillis);
+            } catch (IOException e) {
+                // Throwing would discard the results of this run and all earlier ones.
+                recorder.errors.add(Text.describeError(e));
             } finally {
                 running.countDown();
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.bench.scenario.FaultSpec;
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.testbed.Testbed;
+import io.spongepool.node.cluster.os.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Samples the nodes during a run, and waits for their cleanup after it. */
 final class ClusterMonitor {
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
 
     /** Nodes that a fault has made unavailable. */
     final Set<NodeSpec> faultyNodes = ConcurrentHashMap.newKeySet();
@@ -47,7 +49,7 @@ final class ClusterMonitor {
         }
         recorder.residentBytes.add(residentBytes);
         peakTotalLentBytes = Math.max(peakTotalLentBytes, sumMetric("LENT_BYTES"));
-        if (sumMetric("DEGRADED_STRIPES") == 0) {
+        if (!hasDegradedStripes()) {
             degradedSinceNanos = System.nanoTime();
         } else {
             recorder.recordSecondsSince("degraded_seconds", degradedSinceNanos);
@@ -78,7 +80,15 @@ final class ClusterMonitor {
         return targets;
     }
 
-    synchronized void finish() throws IOException, InterruptedException {
+    /** Waits until the periodic samples show degraded stripes and then none, and records the time. */
+    void waitForRepair() throws IOException {
+        long startNanos = System.nanoTime();
+        Polling.waitUntil("the fault has degraded a stripe", REPAIR_TIMEOUT, this::hasDegradedStripes);
+        Polling.waitUntil("no stripe is degraded", REPAIR_TIMEOUT, () -> !hasDegradedStripes());
+        recorder.recordSecondsSince("repair_seconds", startNanos);
+    }
+
+    synchronized void waitForCleanup() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         sampleNodes();
         while (sumMetric("HELD_CHUNKS") + sumMetric("SESSIONS") > 0) {
@@ -91,6 +101,9 @@ final class ClusterMonitor {
             sampleNodes();
         }
         recorder.recordSecondsSince("cleanup_seconds", startNanos);
+    }
+
+    synchronized void recordNodeResults() {
         recorder.totals.put("peak_lent_bytes", (double) peakTotalLentBytes);
         if (peakTotalLentBytes < testbed.scenario.minLentBytes()) {
             recorder.errors.add("Lent memory peaked at " + peakTotalLentBytes + " bytes, below min-lent");
@@ -111,6 +124,10 @@ final class ClusterMonitor {
             recorder.nodes.add(
                     new RunResult.NodeResult(node.index(), node.group(), node.memoryBytes(), peakBytes, counters));
         }
+    }
+
+    private synchronized boolean hasDegradedStripes() {
+        return sumMetric("DEGRADED_STRIPES") > 0;
     }
 
     private List<NodeSpec> listHealthyNodes() {

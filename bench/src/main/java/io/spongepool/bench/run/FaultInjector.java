@@ -2,7 +2,7 @@ package io.spongepool.bench.run;
 
 import io.spongepool.bench.scenario.FaultSpec;
 import io.spongepool.bench.scenario.NodeSpec;
-import io.spongepool.bench.testbed.Commands;
+import io.spongepool.bench.testbed.Concurrency;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.bench.testbed.VirtualNetwork;
 import io.spongepool.node.cluster.LocalNode;
@@ -20,8 +20,11 @@ record FaultInjector(
                 .limit(fault.count())
                 .filter(node -> testbed.share.isLocal(node.index()))
                 .count();
-        Commands.runConcurrently(monitor.selectTargets(fault, localCount, unavailable), node -> {
+        Concurrency.runConcurrently(monitor.selectTargets(fault, localCount, unavailable), node -> {
             setFault(fault.action(), node, true);
+            if (fault.waitsForRepair()) {
+                monitor.waitForRepair();
+            }
             if (fault.durationMillis() > 0) {
                 Thread.sleep(fault.durationMillis());
                 setFault(fault.action(), node, false);
@@ -38,7 +41,10 @@ record FaultInjector(
                 if (active) {
                     node.kill();
                 } else {
-                    node.start();
+                    testbed.cleanup.runSetUp(() -> {
+                        node.start();
+                        return node;
+                    });
                 }
             }
             case PAUSE -> {
@@ -61,7 +67,7 @@ record FaultInjector(
 
     private void setNetworkFault(FaultSpec.Action action, NodeSpec node, boolean active) throws IOException {
         VirtualNetwork network = testbed.getNetwork().orElse(null);
-        if (network == null) {
+        if (network == null || (action == FaultSpec.Action.SLOW && node.linkRate() == 0)) {
             testbed.unenforcedLimits.add("network faults (need an enforced link rate)");
         } else if (action == FaultSpec.Action.PARTITION) {
             network.setConnected(node, !active);

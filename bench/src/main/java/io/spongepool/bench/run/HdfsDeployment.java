@@ -2,8 +2,9 @@ package io.spongepool.bench.run;
 
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.task.HdfsStore;
-import io.spongepool.bench.testbed.Commands;
+import io.spongepool.bench.testbed.Concurrency;
 import io.spongepool.bench.testbed.Testbed;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ final class HdfsDeployment implements Deployment {
                 .waitFor();
         PeerServers.startServer(
                 createCommand(NameNode.class, nameDirectory), nameDirectory, "RPC up at", testbed.cleanup);
-        Commands.runConcurrently(NodeSpec.selectGroup(testbed.nodes, "lenders"), node -> {
+        Concurrency.runConcurrently(NodeSpec.selectGroup(testbed.nodes, "lenders"), node -> {
             Path dataDirectory = directory.resolve("datanode-" + node.index());
             PeerServers.startServer(
                     createCommand(DataNode.class, dataDirectory), dataDirectory, "sent block report", testbed.cleanup);
@@ -55,7 +56,7 @@ final class HdfsDeployment implements Deployment {
         for (String listener : List.of("namenode.http-", "datanode.", "datanode.http.", "datanode.ipc.")) {
             settings.put("dfs." + listener + "address", "127.0.0.1:0");
         }
-        List<String> command = new ArrayList<>(TaskProcess.createJavaCommand(
+        List<String> command = new ArrayList<>(Commands.createJavaCommand(
                 mainClass,
                 "-XX:+UseSerialGC",
                 "-Xms128m",

@@ -1,6 +1,6 @@
 package io.spongepool.bench.run;
 
-import io.spongepool.bench.testbed.Commands;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,13 +8,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** The CPU time and memory of a store's servers, as the operating system reports them. */
 final class HostUsage {
-    /** A file that is deleted during the scan makes du fail, but its total is valid. */
-    private static final String TOTAL_SIZE_SCRIPT = "du -scB1 /dev/null \"$@\" 2>/dev/null | tail -n 1 | cut -f 1";
-
     private final RunRecorder recorder;
     private final Map<ProcessHandle, Duration> serverCpuTimes = new HashMap<>();
     private final List<Path> memoryDirectories;
@@ -55,11 +51,10 @@ final class HostUsage {
     }
 
     private long measureMemoryBytes() throws IOException {
-        Object[] arguments = Stream.concat(Stream.of(TOTAL_SIZE_SCRIPT, "sh"), memoryDirectories.stream())
-                .toArray();
+
         return serverCpuTimes.keySet().stream()
                         .mapToLong(server -> readStatusBytes(server.pid(), "RssAnon"))
                         .sum()
-                + Long.parseLong(Commands.run("sh -c", arguments));
+                + Commands.measureAllocatedBytes(memoryDirectories);
     }
 }

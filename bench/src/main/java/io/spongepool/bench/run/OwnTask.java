@@ -4,6 +4,7 @@ import com.google.gson.Gson;
 import io.spongepool.bench.task.OwnTaskMain;
 import io.spongepool.bench.task.OwnTaskMain.Progress;
 import io.spongepool.bench.testbed.Cleanup;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ final class OwnTask {
     OwnTask(long workingSetBytes, List<String> commandPrefix, Cleanup cleanup) throws IOException {
         String heapSize = ((workingSetBytes >> 20) + 32) + "m";
         List<String> command = new ArrayList<>(commandPrefix);
-        command.addAll(TaskProcess.createJavaCommand(
+        command.addAll(Commands.createJavaCommand(
                 OwnTaskMain.class,
                 "-Xms" + heapSize,
                 "-Xmx" + heapSize,

@@ -3,7 +3,7 @@ package io.spongepool.bench.run;
 import io.spongepool.bench.scenario.FaultSpec;
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.task.OwnTaskMain.Progress;
-import io.spongepool.bench.testbed.Commands;
+import io.spongepool.bench.testbed.Concurrency;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
@@ -29,7 +29,7 @@ final class ReclaimMeter {
             throws IOException, InterruptedException {
         this.deployment = deployment;
         this.recorder = recorder;
-        Commands.runConcurrently(
+        Concurrency.runConcurrently(
                 testbed.nodes.stream().filter(node -> node.ownTaskBytes() > 0).toList(), node -> {
                     ownTasks.put(
                             node, new OwnTask(node.ownTaskBytes(), deployment.getCgroupPrefix(node), testbed.cleanup));
@@ -49,6 +49,7 @@ final class ReclaimMeter {
         } else {
             node.reclaim(0);
         }
+        recorder.recordSecondsSince("reclaim_start_seconds", startNanos);
         waitUntilBelow(node, "LENT_BYTES", Math.max(1, initialBytes), startNanos, 5);
         recorder.recordSecondsSince("reclaim_first_release_seconds", startNanos);
         waitUntilBelow(node, "RECLAIM_REMAINING_BYTES", 1, startNanos, 100);
@@ -62,7 +63,7 @@ final class ReclaimMeter {
     }
 
     void recordOwnTaskSlowdowns() throws IOException, InterruptedException {
-        Commands.runConcurrently(ownTasks.values(), task -> {
+        Concurrency.runConcurrently(ownTasks.values(), task -> {
             Thread.sleep(MIN_REFERENCE_MILLIS);
             task.endPhase();
         });

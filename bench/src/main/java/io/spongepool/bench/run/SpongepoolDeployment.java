@@ -1,16 +1,13 @@
 package io.spongepool.bench.run;
 
 import io.spongepool.bench.scenario.NodeSpec;
-import io.spongepool.bench.scenario.Scenario;
 import io.spongepool.bench.testbed.HostShare;
-import io.spongepool.bench.testbed.MemoryGroup;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.bench.testbed.VirtualNetwork;
-import io.spongepool.core.api.CoreSettings;
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
-import io.spongepool.node.config.Units;
+import io.spongepool.node.cluster.os.MemoryCgroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +26,7 @@ public final class SpongepoolDeployment implements Deployment {
     private static final long MACHINE_OVERHEAD_BYTES = 1L << 30;
 
     private final LocalCluster cluster;
-    private final Map<NodeSpec, MemoryGroup> machineGroups = new HashMap<>();
+    private final Map<NodeSpec, MemoryCgroup> machineGroups = new HashMap<>();
     private final Testbed testbed;
 
     SpongepoolDeployment(Testbed testbed) throws IOException {
@@ -49,20 +46,11 @@ public final class SpongepoolDeployment implements Deployment {
             });
             builder.commandPrefix(index, prefix);
         }
-        // Registered first, since an interrupted start leaves processes too.
-        testbed.cleanup.defer(
-                () -> LocalCluster.open(testbed.directory.resolve("cluster")).close());
-        this.cluster = builder.start();
-    }
-
-    /** Returns the pool, staging and read buffer of {@code node}, which the baseline gets as page cache. */
-    static long getNodeMemoryBytes(Scenario scenario, NodeSpec node) {
-        CoreSettings defaults = List::of;
-        return node.memoryBytes()
-                + Units.parseSize(
-                        scenario.settings().getOrDefault("staging.size", String.valueOf(defaults.getStagingBytes())))
-                + Units.parseSize(scenario.settings()
-                        .getOrDefault("read-buffer.size", String.valueOf(defaults.getReadBufferBytes())));
+        this.cluster = testbed.cleanup.runSetUp(() -> {
+            LocalCluster started = builder.start();
+            testbed.cleanup.defer(started);
+            return started;
+        });
     }
 
     public static void copyLogs(Testbed testbed, Path destination) throws IOException {
@@ -75,7 +63,7 @@ public final class SpongepoolDeployment implements Deployment {
 
     /** Returns a command that executes its arguments in the cgroup of {@code node}. */
     List<String> getCgroupPrefix(NodeSpec node) {
-        MemoryGroup group = machineGroups.get(node);
+        MemoryCgroup group = machineGroups.get(node);
         return group == null ? List.of() : group.getCommandPrefix();
     }
 
@@ -94,14 +82,15 @@ public final class SpongepoolDeployment implements Deployment {
     }
 
     private void createMachineGroup(NodeSpec node) throws IOException {
-        MemoryGroup group = testbed.createMemoryGroup("memory of a lender with its own task")
+        MemoryCgroup group = testbed.createMemoryCgroup("memory of a lender with its own task")
                 .orElse(null);
         if (group != null) {
             // The pool leaves an eighth of its cgroup as headroom.
-            group.limitGrowth(
-                    (getNodeMemoryBytes(testbed.scenario, node) + node.ownTaskBytes() + MACHINE_OVERHEAD_BYTES)
-                            * 8
-                            / 7);
+            group.limitGrowth((testbed.scenario.settings().resolveMemoryBytes(node)
+                            + node.ownTaskBytes()
+                            + MACHINE_OVERHEAD_BYTES)
+                    * 8
+                    / 7);
             machineGroups.put(node, group);
         }
     }
@@ -134,7 +123,7 @@ public final class SpongepoolDeployment implements Deployment {
                             .map(seed -> share.getHost(seed.index()) + ":" + share.getPort(seed.index()))
                             .collect(Collectors.joining(",")));
         }
-        settings.putAll(testbed.scenario.settings());
+        settings.putAll(testbed.scenario.settings().values());
         return settings;
     }
 }

@@ -6,9 +6,9 @@ import io.spongepool.bench.scenario.TaskSpec;
 import io.spongepool.bench.task.TaskMain;
 import io.spongepool.bench.task.TaskResult;
 import io.spongepool.bench.testbed.Cleanup;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -29,7 +29,7 @@ final class TaskProcess {
             throws IOException {
         List<String> command = new ArrayList<>(commandPrefix);
         // The heap is touched in advance, so that it does not take from the baseline's page cache later.
-        command.addAll(createJavaCommand(
+        command.addAll(Commands.createJavaCommand(
                 TaskMain.class,
                 "-Xms192m",
                 "-Xmx2g",
@@ -43,14 +43,6 @@ final class TaskProcess {
         this.builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         this.cleanup = cleanup;
         this.process = startProcess();
-    }
-
-    static List<String> createJavaCommand(Class<?> mainClass, String... options) {
-        List<String> command = new ArrayList<>(
-                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-        command.addAll(List.of(options));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
-        return command;
     }
 
     void run(long startMillis, CountDownLatch writers, CountDownLatch faults, RunRecorder recorder)

@@ -11,9 +11,16 @@ import java.util.List;
  * @param count how many of {@code candidates} are hit, fullest lender first
  * @param durationMillis when the fault is undone, or 0 for never
  * @param minLentBytes what each affected node must lend at that time for the run to be valid
+ * @param waitsForRepair whether the fault lasts at least until the stripes that it degraded are repaired
  */
 public record FaultSpec(
-        Action action, long atMillis, List<NodeSpec> candidates, int count, long durationMillis, long minLentBytes) {
+        Action action,
+        long atMillis,
+        List<NodeSpec> candidates,
+        int count,
+        long durationMillis,
+        long minLentBytes,
+        boolean waitsForRepair) {
     public static final long AFTER_WRITES = -1;
 
     /** What happens to the node. */
@@ -48,7 +55,8 @@ public record FaultSpec(
                     properties
                             .parse(prefix + "duration", "0s", Units::parseDuration)
                             .toMillis(),
-                    properties.parse(prefix + "min-lent", "0", Units::parseSize)));
+                    properties.parse(prefix + "min-lent", "0", Units::parseSize),
+                    properties.getFlag(prefix + "wait-for-repair", false)));
         }
         return faults;
     }

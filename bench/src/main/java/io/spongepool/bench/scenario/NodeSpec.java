@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** One machine. A rate of 0 means no limit; {@code diskJob} is another job that reads its first disk. */
+/** One machine. A rate of 0 means no limit; {@code diskJobReaderCount} readers of another job use its first disk. */
 public record NodeSpec(
         int index,
         String group,
@@ -16,7 +16,7 @@ public record NodeSpec(
         int diskCount,
         long diskRate,
         long diskBytes,
-        boolean diskJob) {
+        int diskJobReaderCount) {
     private static final long MAX_OWN_TASK_BYTES = 8L << 30;
 
     static List<NodeSpec> parseAll(ScenarioProperties properties) {
@@ -31,6 +31,7 @@ public record NodeSpec(
             Distribution diskSize = parseInherited(properties, prefix, "disk-size", "32 GiB", Units::parseSize);
             int diskCount = properties.getCount(prefix + "disks", properties.getCount("nodes.disks", 1, 1, 64), 1, 64);
             boolean diskJob = properties.getFlag(prefix + "disk-job", false);
+            int readerCount = properties.getCount(prefix + "disk-job-readers", 1, 1, 64);
             long ownTaskBytes = properties.getSize(prefix + "own-task", "0", MAX_OWN_TASK_BYTES);
             for (int index = 0; index < count; index++) {
                 nodes.add(new NodeSpec(
@@ -43,7 +44,7 @@ public record NodeSpec(
                         diskCount,
                         diskRate.getValue(index, count),
                         diskSize.getValue(index, count),
-                        diskJob));
+                        diskJob ? readerCount : 0));
             }
         }
         if (nodes.isEmpty()) {
@@ -58,6 +59,8 @@ public record NodeSpec(
             String key,
             String defaultValue,
             ToLongFunction<String> parser) {
+        // Parsed separately, so that an error names the key that is in the file.
+        properties.parse("nodes." + key, defaultValue, text -> Distribution.parse(text, parser));
         return properties.parse(
                 prefix + key,
                 properties.getText("nodes." + key, defaultValue),

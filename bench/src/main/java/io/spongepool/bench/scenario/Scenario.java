@@ -1,7 +1,9 @@
 package io.spongepool.bench.scenario;
 
 import io.spongepool.node.config.Units;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,7 +22,7 @@ public record Scenario(
         List<Store> stores,
         List<NodeSpec> nodes,
         long uplinkRate,
-        Map<String, String> settings,
+        NodeSettings settings,
         List<TaskSpec> tasks,
         List<FaultSpec> faults,
         long minLentBytes,
@@ -29,7 +31,24 @@ public record Scenario(
     /** Shell commands for a real engine's job, which replaces the tasks unless {@code command} is empty. */
     public record Job(String prepareCommand, String command, long memoryBytes) {}
 
-    public static Scenario parse(String variant, ScenarioProperties properties) {
+    /** Returns the variants in {@code variantNames}, or all if it is empty. */
+    public static List<Scenario> loadVariants(
+            String nameOrFile, Map<String, String> overrides, List<String> variantNames) throws IOException {
+        Map<String, ScenarioProperties> variants =
+                ScenarioProperties.load(nameOrFile, overrides).expandVariants();
+        if (!variants.keySet().containsAll(variantNames)) {
+            throw new IllegalArgumentException("--variant must be one of " + variants.keySet());
+        }
+        List<Scenario> scenarios = new ArrayList<>();
+        for (Map.Entry<String, ScenarioProperties> variant : variants.entrySet()) {
+            if (variantNames.isEmpty() || variantNames.contains(variant.getKey())) {
+                scenarios.add(parse(variant.getKey(), variant.getValue()));
+            }
+        }
+        return scenarios;
+    }
+
+    public static Scenario parse(String variant, ScenarioProperties properties) throws IOException {
         List<NodeSpec> nodes = NodeSpec.parseAll(properties);
         Scenario scenario = new Scenario(
                 variant,
@@ -39,10 +58,11 @@ public record Scenario(
                         "disk, spongepool",
                         text -> Stream.of(text.split(",", -1))
                                 .map(name -> ScenarioProperties.parseChoice(name.strip(), List.of(Store.values())))
+                                .distinct()
                                 .toList()),
                 nodes,
                 properties.parse("rack.uplink-rate", "0", Units::parseRate),
-                properties.getSection("setting."),
+                new NodeSettings(properties.getSection("setting.")),
                 TaskSpec.parseAll(properties, nodes),
                 FaultSpec.parseAll(properties, nodes),
                 properties.parse("min-lent", "0", Units::parseSize),
@@ -55,6 +75,12 @@ public record Scenario(
         if (scenario.tasks.isEmpty() == scenario.job.command.isEmpty()) {
             throw new IllegalArgumentException("A scenario needs either tasks.NAME keys or job.command");
         }
+        if (scenario.tasks.isEmpty()
+                && nodes.stream().noneMatch(node -> node.group().equals("owners"))) {
+            throw new IllegalArgumentException("job.command needs a node group named owners");
+        }
+        // Refuses invalid settings before the baseline has run for minutes.
+        scenario.settings.resolveMemoryBytes(nodes.get(0));
         return scenario;
     }
 }

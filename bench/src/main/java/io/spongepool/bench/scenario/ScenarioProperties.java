@@ -28,13 +28,22 @@ public final class ScenarioProperties {
 
     /** Loads a file or a built-in scenario, on top of the one that its {@code extends} key names. */
     public static ScenarioProperties load(String nameOrFile, Map<String, String> overrides) throws IOException {
-        Map<String, String> values = new TreeMap<>(overrides);
+        Map<String, String> normalizedOverrides = new TreeMap<>();
+        overrides.forEach((key, text) -> normalizedOverrides.put(key.strip(), normalizeValue(key.strip(), text)));
+        Map<String, String> values = new TreeMap<>(normalizedOverrides);
         Set<String> visited = new HashSet<>();
         for (String source = nameOrFile; source != null; source = values.remove("extends")) {
             if (!visited.add(source)) {
                 throw new IllegalArgumentException("Scenario " + source + " extends itself");
             }
-            readValues(source).forEach(values::putIfAbsent);
+            // An override also replaces the variants' values of its key.
+            readValues(source)
+                    .forEach((key, value) -> values.putIfAbsent(
+                            key,
+                            key.startsWith("variant.")
+                                    ? normalizedOverrides.getOrDefault(
+                                            key.replaceFirst("variant\\.[^.]*\\.", ""), value)
+                                    : value));
         }
         return new ScenarioProperties(values);
     }
@@ -87,7 +96,12 @@ public final class ScenarioProperties {
     }
 
     int getCount(String key, int defaultValue, int min, int max) {
-        return parse(key, String.valueOf(defaultValue), text -> (int) checkRange(Integer.parseInt(text), min, max));
+        return parse(key, String.valueOf(defaultValue), text -> {
+            if (!text.matches("[+-]?\\d+")) {
+                throw new IllegalArgumentException("expected an integer from " + min + " to " + max);
+            }
+            return (int) checkRange(Double.parseDouble(text), min, max);
+        });
     }
 
     long getSize(String key, String defaultValue, long maxBytes) {
@@ -125,12 +139,16 @@ public final class ScenarioProperties {
         return value;
     }
 
+    private static String normalizeValue(String key, String text) {
+        // Quotes and comments in a command are for bash to interpret.
+        boolean isCommand = key.endsWith("job.prepare") || key.endsWith("job.command");
+        return isCommand ? text.strip() : PropertiesFile.normalizeValue(text);
+    }
+
     private static Map<String, String> readValues(String source) throws IOException {
         Map<String, String> values = new TreeMap<>();
         PropertiesFile.parseEntries(readText(source), (key, text) -> {
-            // Quotes and comments in a command are for bash to interpret.
-            boolean isCommand = key.endsWith("job.prepare") || key.endsWith("job.command");
-            if (values.put(key, isCommand ? text.strip() : PropertiesFile.normalizeValue(text)) != null) {
+            if (values.put(key, normalizeValue(key, text)) != null) {
                 throw new IllegalArgumentException(source + ": scenario key " + key + " is set twice");
             }
         });

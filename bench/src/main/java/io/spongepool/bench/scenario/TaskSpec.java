@@ -22,6 +22,11 @@ public record TaskSpec(
         long repeatMillis,
         double killFraction,
         boolean waitsForFaults) {
+    private static final int MAX_CALL_BYTES = 1 << 20;
+
+    /** What fits in the heap of a task. */
+    private static final long MAX_RUN_COUNT = 5_000_000;
+
     /** The order of writes and reads. */
     public enum Pattern {
         /** Writes runs one after another, and merges them with interleaved reads. */
@@ -72,8 +77,8 @@ public record TaskSpec(
                                 .parse(prefix + "size", "1 GiB", Distribution::parsePositiveSize)
                                 .getValue(index, count),
                         properties.parse(prefix + "run-size", "256 MiB", Distribution::parsePositiveSize),
-                        properties.parse(prefix + "append-size", "64 KiB", Distribution::parsePositiveSize),
-                        properties.parse(prefix + "read-size", "64 KiB", Distribution::parsePositiveSize),
+                        properties.parse(prefix + "append-size", "64 KiB", TaskSpec::parseCallSize),
+                        properties.parse(prefix + "read-size", "64 KiB", TaskSpec::parseCallSize),
                         properties.getCount(prefix + "fan-in", 5000, 2, 1_000_000),
                         properties.getCount(prefix + "scans", 1, 0, 1000),
                         properties.getFraction(prefix + "read-fraction", 1),
@@ -94,6 +99,22 @@ public record TaskSpec(
                         properties.getFlag(prefix + "wait-for-faults", false)));
             }
         }
+        tasks.forEach(TaskSpec::checkRunCount);
         return tasks;
+    }
+
+    private static Distribution parseCallSize(String text) {
+        Distribution sizes = Distribution.parsePositiveSize(text);
+        if (Math.max(sizes.first(), sizes.last()) > MAX_CALL_BYTES) {
+            throw new IllegalArgumentException("expected at most " + Units.formatSize(MAX_CALL_BYTES));
+        }
+        return sizes;
+    }
+
+    private void checkRunCount() {
+        if (sizeBytes / Math.max(runBytes.first(), runBytes.last()) > MAX_RUN_COUNT) {
+            throw new IllegalArgumentException(
+                    "Task " + name + " has more than " + MAX_RUN_COUNT + " runs; raise its run-size or lower its size");
+        }
     }
 }

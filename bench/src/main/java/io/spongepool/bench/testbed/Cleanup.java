@@ -9,21 +9,38 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Undoes set-up steps in reverse order, when it is closed or the JVM is terminated. Thread-safe. */
 public final class Cleanup implements AutoCloseable {
+    /** Creates resources and defers their removal. */
+    public interface SetUp<T> {
+        T run() throws IOException;
+    }
+
     private final Deque<AutoCloseable> steps = new ConcurrentLinkedDeque<>();
+    private final SetUpGate gate;
+
+    private Cleanup(SetUpGate gate) {
+        this.gate = gate;
+    }
 
     public static Cleanup createRoot() {
-        Cleanup cleanup = new Cleanup();
-        Runtime.getRuntime().addShutdownHook(new Thread(cleanup::close));
+        Cleanup cleanup = new Cleanup(new SetUpGate());
+        Runtime.getRuntime().addShutdownHook(new Thread(cleanup::closeOnShutdown));
         return cleanup;
     }
 
     public Cleanup createScope() {
-        return add(new Cleanup());
+        Cleanup scope = new Cleanup(gate);
+        defer(scope);
+        return scope;
     }
 
-    public <T extends AutoCloseable> T add(T resource) {
-        steps.push(resource);
-        return resource;
+    /** Runs {@code setUp} entirely before the cleanup that follows a signal, or throws if that cleanup has begun. */
+    public <T> T runSetUp(SetUp<T> setUp) throws IOException {
+        gate.beginStep();
+        try {
+            return setUp.run();
+        } finally {
+            gate.endStep();
+        }
     }
 
     public void defer(AutoCloseable step) {
@@ -31,20 +48,24 @@ public final class Cleanup implements AutoCloseable {
     }
 
     public Process startProcess(ProcessBuilder builder) throws IOException {
-        Process process = builder.start();
-        defer(() -> {
-            List<ProcessHandle> descendants =
-                    process.isAlive() ? process.descendants().toList() : List.of();
-            process.destroyForcibly().waitFor();
-            descendants.forEach(ProcessHandle::destroyForcibly);
+        return runSetUp(() -> {
+            Process process = builder.start();
+            defer(() -> {
+                List<ProcessHandle> descendants =
+                        process.isAlive() ? process.descendants().toList() : List.of();
+                process.destroyForcibly().waitFor();
+                descendants.forEach(ProcessHandle::destroyForcibly);
+            });
+            return process;
         });
-        return process;
     }
 
     public Path createDirectory(Path parent) throws IOException {
-        Path directory = Files.createTempDirectory(parent, "spongepool-bench-");
-        defer(() -> Commands.run("rm -rf --one-file-system", directory));
-        return directory;
+        return runSetUp(() -> {
+            Path directory = Files.createTempDirectory(parent, "spongepool-bench-");
+            defer(() -> TestbedCommands.runCommand("rm -rf --one-file-system", directory));
+            return directory;
+        });
     }
 
     @Override
@@ -56,5 +77,14 @@ public final class Cleanup implements AutoCloseable {
                 System.err.println("A cleanup step failed: " + e);
             }
         }
+    }
+
+    private void closeOnShutdown() {
+        try {
+            gate.close();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        close();
     }
 }

@@ -2,6 +2,7 @@ package io.spongepool.bench.testbed;
 
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.scenario.Scenario;
+import io.spongepool.node.cluster.os.MemoryCgroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ public final class Testbed {
         this.directory = cleanup.createDirectory(parentDirectory);
         this.cleanup = cleanup;
         createNetwork();
-        Commands.runConcurrently(nodes, this::createDisks);
+        Concurrency.runConcurrently(nodes, this::createDisks);
     }
 
     public Optional<VirtualNetwork> getNetwork() {
@@ -46,20 +47,21 @@ public final class Testbed {
     }
 
     /** Returns a new cgroup, or reports {@code limitName} as not enforced. */
-    public Optional<MemoryGroup> createMemoryGroup(String limitName) throws IOException {
-        if (MemoryGroup.isSupported()) {
-            return Optional.of(MemoryGroup.create(cleanup));
-        }
-        unenforcedLimits.add(limitName + " (needs root and cgroup v1)");
-        return Optional.empty();
+    public Optional<MemoryCgroup> createMemoryCgroup(String limitName) throws IOException {
+        return cleanup.runSetUp(() -> {
+            Optional<MemoryCgroup> cgroup = MemoryCgroup.tryCreate();
+            cgroup.ifPresentOrElse(
+                    cleanup::defer, () -> unenforcedLimits.add(limitName + " (needs root and cgroup v1)"));
+            return cgroup;
+        });
     }
 
     private void createNetwork() throws IOException, InterruptedException {
         if (scenario.uplinkRate() == 0 && nodes.stream().allMatch(node -> node.linkRate() == 0)) {
             return;
         }
-        if (share.isDistributed() || !Commands.run("id -u").equals("0")) {
-            unenforcedLimits.add("link rate (needs root and a single host)");
+        if (share.isDistributed() || !VirtualNetwork.isSupported()) {
+            unenforcedLimits.add("link rate (needs root, network namespaces, iproute2 and a single host)");
         } else {
             network = new VirtualNetwork(cleanup);
             network.create(nodes, scenario.uplinkRate());
@@ -68,12 +70,17 @@ public final class Testbed {
 
     private void createDisks(NodeSpec node) throws IOException {
         for (Path disk : getDisks(node)) {
-            Files.createDirectory(disk);
-            if (node.diskRate() > 0 && ThrottledDisk.isSupported()) {
-                ThrottledDisk.mount(disk, node.diskBytes(), node.diskRate(), cleanup);
-            } else if (node.diskRate() > 0) {
-                unenforcedLimits.add("disk rate (needs root, loop devices, e2fsprogs and cgroup v1)");
-            }
+            cleanup.runSetUp(() -> createDisk(node, disk));
         }
+    }
+
+    private Path createDisk(NodeSpec node, Path disk) throws IOException {
+        Files.createDirectory(disk);
+        if (node.diskRate() > 0 && ThrottledDisk.isSupported()) {
+            ThrottledDisk.mount(disk, node.diskBytes(), node.diskRate(), cleanup);
+        } else if (node.diskRate() > 0) {
+            unenforcedLimits.add("disk rate (needs root, loop devices, e2fsprogs and cgroup v1)");
+        }
+        return disk;
     }
 }

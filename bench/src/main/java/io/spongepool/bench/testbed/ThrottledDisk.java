@@ -15,27 +15,27 @@ final class ThrottledDisk {
 
     private ThrottledDisk() {}
 
-    static boolean isSupported() throws IOException {
+    static boolean isSupported() {
         return Files.isWritable(ROOT_GROUP.resolve("blkio.throttle.write_bps_device"))
                 && Files.isWritable(Path.of("/dev/loop-control"))
-                && !Commands.run("sh -c", "command -v mkfs.ext4; true").isEmpty();
+                && TestbedCommands.tryScript("command -v mkfs.ext4 && unshare --mount true");
     }
 
     /** Synchronized, since concurrent calls compete for the same free device. */
     private static synchronized String attachLoopDevice(Path image) throws IOException {
-        return Commands.run("losetup --find --show --direct-io=on", image);
+        return TestbedCommands.runCommand("losetup --find --show --direct-io=on", image);
     }
 
     static void mount(Path directory, long sizeBytes, long bytesPerSecond, Cleanup cleanup) throws IOException {
         Path image = Path.of(directory + ".img");
-        Commands.run("truncate --size", sizeBytes / 4096 * 4096, image);
+        TestbedCommands.runCommand("truncate --size", sizeBytes / 4096 * 4096, image);
         String device = attachLoopDevice(image);
-        cleanup.defer(() -> Commands.run("losetup --detach", device));
+        cleanup.defer(() -> TestbedCommands.runCommand("losetup --detach", device));
         Files.delete(image);
-        Commands.run("blockdev --setra", READ_AHEAD_SECTORS, device);
-        Commands.run("mkfs.ext4 -q -m 0 -O ^has_journal -E nodiscard,lazy_itable_init=1", device);
-        Commands.run("mount -o noatime,noinit_itable", device, directory);
-        cleanup.defer(() -> Commands.run("umount --lazy", directory));
+        TestbedCommands.runCommand("blockdev --setra", READ_AHEAD_SECTORS, device);
+        TestbedCommands.runCommand("mkfs.ext4 -q -m 0 -O ^has_journal -E nodiscard,lazy_itable_init=1", device);
+        TestbedCommands.runCommand("mount -o noatime,noinit_itable", device, directory);
+        cleanup.defer(() -> TestbedCommands.runCommand("umount --lazy", directory));
         String number = Files.readAllLines(Path.of("/sys/block")
                         .resolve(Path.of(device).getFileName())
                         .resolve("dev"))

@@ -14,6 +14,12 @@ public final class VirtualNetwork {
         this.cleanup = cleanup;
     }
 
+    /** Probes in a temporary namespace, because root in a container may lack the capabilities or the tools. */
+    static boolean isSupported() {
+        return TestbedCommands.tryScript(
+                "unshare --net --mount sh -ec 'ip link add type veth; ip link add type bridge; tc qdisc add dev lo root tbf rate 1gbit latency 1ms burst 1m'");
+    }
+
     /** Returns an address in the range that RFC 2544 reserves for benchmarks. */
     public static String getAddress(NodeSpec node) {
         return "198.18." + node.index() / 250 + "." + (1 + node.index() % 250);
@@ -37,7 +43,7 @@ public final class VirtualNetwork {
 
     /** Returns the bytes that all nodes have sent, headers and retransmissions included. */
     public long countSentBytes() throws IOException {
-        return Commands.run("nsenter --net=/run/netns/" + switchNamespace + " cat /proc/net/dev")
+        return TestbedCommands.runCommand("nsenter --net=/run/netns/" + switchNamespace + " cat /proc/net/dev")
                 .lines()
                 .map(String::strip)
                 .filter(line -> line.startsWith("port"))
@@ -58,7 +64,7 @@ public final class VirtualNetwork {
             limitRate(switchNamespace, "uplink" + rack, uplinkRate);
             limitRate(switchNamespace, "downlink" + rack, uplinkRate);
         }
-        Commands.runConcurrently(nodes, this::createHost);
+        Concurrency.runConcurrently(nodes, this::createHost);
     }
 
     private void createHost(NodeSpec node) throws IOException {
@@ -75,8 +81,11 @@ public final class VirtualNetwork {
     }
 
     private void createNamespace(String namespace) throws IOException {
-        Commands.run("ip netns add", namespace);
-        cleanup.defer(() -> Commands.run("ip netns delete", namespace));
+        cleanup.runSetUp(() -> {
+            TestbedCommands.runCommand("ip netns add", namespace);
+            cleanup.defer(() -> TestbedCommands.runCommand("ip netns delete", namespace));
+            return namespace;
+        });
     }
 
     private String getNamespace(NodeSpec node) {
@@ -84,12 +93,12 @@ public final class VirtualNetwork {
     }
 
     private static void runIp(String namespace, String command) throws IOException {
-        Commands.run("ip -n " + namespace + " " + command);
+        TestbedCommands.runCommand("ip -n " + namespace + " " + command);
     }
 
     private static void limitRate(String namespace, String device, long bytesPerSecond) throws IOException {
         if (bytesPerSecond > 0) {
-            Commands.run(
+            TestbedCommands.runCommand(
                     "tc -n " + namespace + " qdisc replace dev " + device + " root tbf rate " + 8 * bytesPerSecond
                             + "bit latency 30ms burst",
                     Math.max(128 << 10, bytesPerSecond / 500));

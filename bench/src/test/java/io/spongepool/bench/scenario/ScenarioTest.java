@@ -55,6 +55,25 @@ class ScenarioTest {
     }
 
     @Test
+    void overridesVariantsAndIgnoresSpaces() throws IOException {
+        assertThat(parseVariants("small", Map.of("tasks.files.size ", " 1 MiB", " tasks.files.scans", " 2 ")))
+                .hasSize(5)
+                .extracting(variant -> variant.tasks().get(0).sizeBytes())
+                .containsOnly(1L << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"256m, auto, 512", "0, auto, 64", "128m, 16m, 208"})
+    void resolvesNodeMemoryAsNodeDoes(String pool, String staging, long expectedMebibytes) throws IOException {
+        Scenario scenario = parseVariants(
+                        "single", Map.of("nodes.lenders.memory", pool, "setting.staging.size", staging))
+                .get(0);
+
+        assertThat(scenario.settings().resolveMemoryBytes(scenario.nodes().get(0)))
+                .isEqualTo(expectedMebibytes << 20);
+    }
+
+    @Test
     void rejectsRepeatedKey(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("repeated.properties"), "nodes.disks = 2\nnodes.disks = 4");
 
@@ -72,6 +91,13 @@ class ScenarioTest {
         "nodes.lenders.count, 0, nodes.lenders.count",
         "fault.first.action, reboot, partition",
         "stores, tape, ram-disk",
+        "nodes.disks, two, expected an integer from 1 to 64",
+        "nodes.disk-rate, fast, key nodes.disk-rate",
+        "nodes.lenders.own-task, 9g, nodes.lenders.own-task",
+        "tasks.reducer.append-size, 2m, at most 1 MiB",
+        "tasks.reducer.run-size, 1, more than 5000000 runs",
+        "setting.chunk.sise, 1m, did you mean chunk.size",
+        "setting.chunk.size, 100k, not a power of two",
         "extends, absent, absent"
     })
     void rejectsInvalidValue(String key, String value, String expectedText) {
@@ -96,8 +122,6 @@ class ScenarioTest {
     }
 
     private static List<Scenario> parseVariants(String source, Map<String, String> overrides) throws IOException {
-        return ScenarioProperties.load(source, overrides).expandVariants().entrySet().stream()
-                .map(entry -> Scenario.parse(entry.getKey(), entry.getValue()))
-                .toList();
+        return Scenario.loadVariants(source, overrides, List.of());
     }
 }

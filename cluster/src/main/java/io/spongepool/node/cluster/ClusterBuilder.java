@@ -1,8 +1,8 @@
 package io.spongepool.node.cluster;
 
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -156,11 +156,7 @@ public final class ClusterBuilder {
         settings.putAll(getAddressAndOverrides(index, reservation));
 
         Files.createDirectories(node.getDirectory());
-        Files.write(
-                node.getConfigFile(),
-                settings.entrySet().stream()
-                        .map(entry -> LocalNode.formatSetting(entry.getKey(), entry.getValue()))
-                        .toList());
+        Files.writeString(node.getConfigFile(), LocalNode.formatSettings(settings));
         Files.createSymbolicLink(node.getMemoryLink(), node.getMemoryDirectory());
     }
 
@@ -181,12 +177,7 @@ public final class ClusterBuilder {
                 "cluster",
                 "generate-credentials",
                 root.resolve("tls").toString());
-        Process process =
-                Launcher.configureEnvironment(builder).redirectErrorStream(true).start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (process.onExit().join().exitValue() != 0) {
-            throw new IOException("Cannot generate credentials: " + output.strip());
-        }
+        Commands.runProcess(Launcher.configureEnvironment(builder));
     }
 
     /** Starts one JVM per core at a time, so that the running nodes keep their deadlines. */

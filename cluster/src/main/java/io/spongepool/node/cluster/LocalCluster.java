@@ -1,5 +1,6 @@
 package io.spongepool.node.cluster;
 
+import io.spongepool.node.cluster.os.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -3,6 +3,7 @@ package io.spongepool.node.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.client.AdminClient;
+import io.spongepool.node.cluster.os.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** One node of a {@link LocalCluster}. It also controls a process that was started by hand with the same file. */
 public final class LocalNode {
@@ -177,17 +179,22 @@ public final class LocalNode {
 
     /** Returns the output of {@code spongepool status --json}. */
     public String getStatusJson() throws IOException {
-        return fetchStatus("");
+        return fetchStatus(getSocket(), "");
     }
 
     /** Returns ACTIVE, RECLAIMING, DRAINING or DRAINED. */
     public String getState() throws IOException {
-        return fetchValues().getProperty(STATE_KEY);
+        return fetchValues(getSocket()).getProperty(STATE_KEY);
     }
 
     /** Returns the node's metrics by their constant names, such as {@code LENT_BYTES}. */
     public Map<String, Long> getMetrics() throws IOException {
-        Properties values = fetchValues();
+        return fetchMetrics(getSocket());
+    }
+
+    /** Like {@link #getMetrics}, for any node's {@code socket}. */
+    public static Map<String, Long> fetchMetrics(Path socket) throws IOException {
+        Properties values = fetchValues(socket);
         values.remove(STATE_KEY);
         Map<String, Long> metrics = new TreeMap<>();
         values.forEach((name, value) -> metrics.put((String) name, Long.valueOf((String) value)));
@@ -212,12 +219,19 @@ public final class LocalNode {
         return key + "=" + value.replace("\\", "\\\\");
     }
 
-    private Properties fetchValues() throws IOException {
-        return parseProperties(new StringReader(fetchStatus("metrics")));
+    /** Returns the text of a configuration file. */
+    public static String formatSettings(Map<String, String> settings) {
+        return settings.entrySet().stream()
+                .map(entry -> formatSetting(entry.getKey(), entry.getValue()) + "\n")
+                .collect(Collectors.joining());
     }
 
-    private String fetchStatus(String view) throws IOException {
-        try (AdminClient admin = AdminClient.open(getSocket())) {
+    private static Properties fetchValues(Path socket) throws IOException {
+        return parseProperties(new StringReader(fetchStatus(socket, "metrics")));
+    }
+
+    private static String fetchStatus(Path socket, String view) throws IOException {
+        try (AdminClient admin = AdminClient.open(socket)) {
             return admin.getStatus(view);
         }
     }

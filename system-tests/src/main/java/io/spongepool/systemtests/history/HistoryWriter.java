@@ -23,8 +23,11 @@ final class HistoryWriter implements AutoCloseable {
 
     void recordEvent(
             Event.Phase phase, Operation operation, int nodeIndex, String actor, Event.Extent extent, String detail) {
-        writeLine(
-                new Event(System.currentTimeMillis(), phase, operation, nodeIndex, actor, extent, detail).formatLine());
+        writeEvent(new Event(System.currentTimeMillis(), phase, operation, nodeIndex, actor, extent, detail));
+    }
+
+    void writeEvent(Event event) {
+        writeLine(event.formatLine());
     }
 
     @Override

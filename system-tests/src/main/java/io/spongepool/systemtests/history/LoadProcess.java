@@ -1,5 +1,6 @@
 package io.spongepool.systemtests.history;
 
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,8 @@ package io.spongepool.systemtests.history;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spongepool.client.AdminClient;
+import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -83,21 +84,11 @@ public final class NodeSampler implements Callable<Integer> {
         }
         values.put(Sample.TMPFS_BYTES, measureAllocatedBytes(getSetting(config, "memory.directory")));
         values.put(Sample.DISK_BYTES, measureAllocatedBytes(getSetting(config, "disk.directories")));
-        try (AdminClient admin = AdminClient.open(Path.of(getSetting(config, "node.socket")))) {
-            Properties metrics = parseProperties(admin.getStatus("metrics"));
-            metrics.remove("STATE");
-            metrics.forEach((name, value) -> values.put((String) name, Long.valueOf((String) value)));
-        }
+        values.putAll(LocalNode.fetchMetrics(Path.of(getSetting(config, "node.socket"))));
         Sample sample = new Sample(
                 System.currentTimeMillis(), config.getProperty("machine.id", "machine-" + nodeIndex), values);
         try (HistoryWriter writer = new HistoryWriter(historyDirectory, "node-" + nodeIndex)) {
-            writer.recordEvent(
-                    Event.Phase.OK,
-                    Operation.SAMPLE,
-                    nodeIndex,
-                    sample.machineId(),
-                    Event.Extent.NONE,
-                    sample.formatValues());
+            writer.writeEvent(sample.toEvent(nodeIndex));
         }
         return sample;
     }
@@ -112,24 +103,14 @@ public final class NodeSampler implements Callable<Integer> {
         if (value == null) {
             throw new IOException("The process has exited: its status has no field " + name);
         }
-        return parseFirstNumber(value);
+        return Long.parseLong(value.split("\\s", 2)[0]);
     }
 
-    /** Uses du, because the JDK does not report the allocated blocks of a sparse file. */
     private static long measureAllocatedBytes(String directories) throws IOException {
-        long totalBytes = 0;
-        for (String directory : directories.split(",", -1)) {
-            if (!directory.isBlank()) {
-                // A file that is deleted during the scan makes du exit with 1, but its total is valid.
-                totalBytes += parseFirstNumber(Commands.runCommand(
-                        "sh", "-c", "du -scDB1 \"$0\" 2>/dev/null || [ $? = 1 ]", directory.strip()));
-            }
-        }
-        return totalBytes;
-    }
-
-    private static long parseFirstNumber(String text) {
-        return Long.parseLong(text.split("\\s", 2)[0]);
+        return Commands.measureAllocatedBytes(Stream.of(directories.split(",", -1))
+                .filter(directory -> !directory.isBlank())
+                .map(directory -> Path.of(directory.strip()))
+                .toList());
     }
 
     private static Properties parseProperties(String text) throws IOException {

@@ -3,6 +3,8 @@ package io.spongepool.systemtests.history;
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
+import io.spongepool.node.cluster.os.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,10 +21,6 @@ import java.util.stream.IntStream;
 final class RecordedCluster implements AutoCloseable {
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
     private static final long POLL_INTERVAL_MILLIS = 250;
-
-    interface Condition {
-        boolean isMet() throws IOException;
-    }
 
     private final LocalCluster cluster;
     private final Path historyDirectory;
@@ -51,7 +49,7 @@ final class RecordedCluster implements AutoCloseable {
         samplerThreads.forEach(Thread::start);
     }
 
-    static void waitUntil(String description, Duration timeout, Condition condition)
+    static void waitUntil(String description, Duration timeout, Polling.Condition condition)
             throws IOException, InterruptedException {
         if (!pollCondition(timeout, condition)) {
             throw new IOException(
@@ -87,16 +85,14 @@ final class RecordedCluster implements AutoCloseable {
     LoadProcess startLoad(int nodeIndex, String... options) throws IOException {
         String name = "load-" + loads.size();
         Path logFile = historyDirectory.resolve(name + ".log");
-        List<String> command = new ArrayList<>(List.of(
-                Commands.getJdkTool("java"),
+        List<String> command = Commands.createJavaCommand(
+                LoadGenerator.class,
                 "-Xms16m",
                 "-Xmx1g",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                "-cp",
-                System.getProperty("java.class.path"),
-                LoadGenerator.class.getName(),
+                "-XX:-UsePerfData");
+        command.addAll(List.of(
                 "--socket=" + getNode(nodeIndex).getSocket(),
                 "--node=" + nodeIndex,
                 "--history=" + historyDirectory,
@@ -234,7 +230,7 @@ final class RecordedCluster implements AutoCloseable {
     }
 
     /** Returns false if the condition was still not met after the timeout. */
-    private static boolean pollCondition(Duration timeout, Condition condition)
+    private static boolean pollCondition(Duration timeout, Polling.Condition condition)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         boolean expired = false;

@@ -29,10 +29,11 @@ record Sample(long timeMillis, String machineId, Map<String, Long> values) {
         return requireNonNull(values.get(name), () -> "The sample has no value " + name);
     }
 
-    String formatValues() {
-        return values.entrySet().stream()
+    Event toEvent(int nodeIndex) {
+        String detail = values.entrySet().stream()
                 .map(entry -> entry.getKey() + "=" + entry.getValue())
                 .collect(Collectors.joining(" "));
+        return new Event(timeMillis, Event.Phase.OK, Operation.SAMPLE, nodeIndex, machineId, Event.Extent.NONE, detail);
     }
 
     List<String> listValuesAbove(Map<String, Long> limits) {

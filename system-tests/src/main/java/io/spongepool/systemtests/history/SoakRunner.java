@@ -2,6 +2,7 @@ package io.spongepool.systemtests.history;
 
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

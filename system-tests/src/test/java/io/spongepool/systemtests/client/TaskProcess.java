@@ -5,6 +5,7 @@ import io.spongepool.client.SpillFile;
 import io.spongepool.client.SpillInputStream;
 import io.spongepool.client.SpillOutputStream;
 import io.spongepool.client.SpillSession;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -21,7 +22,7 @@ final class TaskProcess {
     /** Starts a task with a 64 MiB heap, through {@code prefix}, a command that executes its arguments. */
     static Process startTask(List<String> prefix, String classPath, Path socket, String taskName) throws IOException {
         List<String> command = new ArrayList<>(prefix);
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(Commands.getJdkTool("java"));
         command.addAll(List.of(
                 "-Xmx64m",
                 "-XX:-UsePerfData",

@@ -1,5 +1,6 @@
 package io.spongepool.systemtests.history;
 
+import io.spongepool.node.cluster.os.Commands;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

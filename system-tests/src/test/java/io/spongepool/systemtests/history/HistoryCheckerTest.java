@@ -229,14 +229,7 @@ class HistoryCheckerTest {
                         Stream.of(
                                 Sample.ANONYMOUS_BYTES, Sample.TMPFS_BYTES, Sample.DISK_BYTES, "DISK_AVAILABLE_BYTES"))
                 .forEach(name -> values.putIfAbsent(name, 0L));
-        Sample sample = new Sample(nowMillis, "machine-" + nodeIndex, values);
-        addEvent(
-                Event.Phase.OK,
-                Operation.SAMPLE,
-                nodeIndex,
-                sample.machineId(),
-                Event.Extent.NONE,
-                sample.formatValues());
+        events.add(new Sample(nowMillis++, "machine-" + nodeIndex, values).toEvent(nodeIndex));
     }
 
     private void addEvent(

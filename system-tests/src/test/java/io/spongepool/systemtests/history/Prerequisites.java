@@ -2,6 +2,7 @@ package io.spongepool.systemtests.history;
 
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 
 /** Skips fault tests on machines without their tools or privileges, which root in a container may also lack. */

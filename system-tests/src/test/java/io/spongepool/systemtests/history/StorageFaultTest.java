@@ -3,6 +3,7 @@ package io.spongepool.systemtests.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
 import io.spongepool.protocol.Tier;
 import java.time.Duration;
 import java.time.Instant;

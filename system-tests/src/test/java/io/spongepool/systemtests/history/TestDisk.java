@@ -2,6 +2,7 @@ package io.spongepool.systemtests.history;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,11 +3,14 @@ package io.spongepool.systemtests.storage;
 import static io.spongepool.systemtests.storage.SeededFile.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.spongepool.client.AdminClient;
 import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
+import io.spongepool.node.cluster.os.MemoryCgroup;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -42,7 +45,8 @@ class MemoryPressureTest {
 
     @BeforeEach
     void fillLender() throws IOException {
-        cgroup = new MemoryCgroup(CGROUP_BYTES);
+        cgroup = MemoryCgroup.tryCreate().orElseGet(() -> abort("Needs root and cgroup v1"));
+        cgroup.limitGrowth(CGROUP_BYTES);
         cluster = LocalCluster.builder(directory)
                 .nodeCount(3)
                 .memoryBytes(2 * CGROUP_BYTES)
@@ -109,15 +113,9 @@ class MemoryPressureTest {
 
     private void runGrowingProcess(long totalMib, long mibPerSecond) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(cgroup.getCommandPrefix());
-        command.addAll(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC",
-                "-XX:MaxDirectMemorySize=" + CGROUP_BYTES,
-                "-cp",
-                System.getProperty("java.class.path"),
-                GrowingProcess.class.getName(),
-                Long.toString(totalMib),
-                Long.toString(mibPerSecond)));
+        command.addAll(Commands.createJavaCommand(
+                GrowingProcess.class, "-XX:+UseSerialGC", "-XX:MaxDirectMemorySize=" + CGROUP_BYTES));
+        command.addAll(List.of(Long.toString(totalMib), Long.toString(mibPerSecond)));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
         System.out.printf(

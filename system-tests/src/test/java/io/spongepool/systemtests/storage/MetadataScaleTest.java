@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,10 +72,9 @@ class MetadataScaleTest {
     }
 
     private static long measureLiveHeapBytes(LocalNode node) throws IOException {
-        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        List<String> histogram = new ProcessBuilder(jcmd, Long.toString(node.getProcessId()), "GC.class_histogram")
-                .start()
-                .inputReader()
+
+        List<String> histogram = Commands.runCommand(
+                        Commands.getJdkTool("jcmd"), node.getProcessId(), "GC.class_histogram")
                 .lines()
                 .toList();
         histogram.stream().limit(12).forEach(System.out::println);

@@ -1,20 +1,21 @@
-package io.spongepool.node.cluster;
+package io.spongepool.node.cluster.os;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 
 /** Waits for a state change of another process. */
-final class Polling {
+public final class Polling {
     private static final long INTERVAL_MILLIS = 20;
 
-    interface Condition {
+    /** A state that is polled. */
+    public interface Condition {
         boolean isMet() throws IOException;
     }
 
     private Polling() {}
 
-    static void waitUntil(String description, Duration timeout, Condition condition) throws IOException {
+    public static void waitUntil(String description, Duration timeout, Condition condition) throws IOException {
         long startNanos = System.nanoTime();
         while (!condition.isMet()) {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {

@@ -1,0 +1,62 @@
+package io.spongepool.node.cluster.os;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A version 1 memory cgroup without swap, nested in this process's cgroup. */
+public final class MemoryCgroup implements AutoCloseable {
+    private static final Pattern MEMBERSHIP = Pattern.compile(":memory:(.*)");
+
+    private final Path directory;
+
+    private MemoryCgroup(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Returns a cgroup without a limit, or nothing if there is no version 1 controller that this user may write to. */
+    public static Optional<MemoryCgroup> tryCreate() throws IOException {
+        Matcher membership = MEMBERSHIP.matcher(Files.readString(Path.of("/proc/self/cgroup")));
+        if (!membership.find()) {
+            return Optional.empty();
+        }
+        Path parent = Path.of("/sys/fs/cgroup/memory", membership.group(1));
+        if (!Files.isWritable(parent)) {
+            return Optional.empty();
+        }
+        Path directory = Files.createTempDirectory(parent, "spongepool-");
+        Files.writeString(directory.resolve("memory.swappiness"), "0");
+        return Optional.of(new MemoryCgroup(directory));
+    }
+
+    /** Returns a command that joins the cgroup and executes its arguments. */
+    public List<String> getCommandPrefix() {
+        return List.of(
+                "sh",
+                "-c",
+                "echo $$ > \"$0\" && exec \"$@\"",
+                directory.resolve("cgroup.procs").toString());
+    }
+
+    /** Limits the cgroup to its current usage plus {@code bytes}. */
+    public void limitGrowth(long bytes) throws IOException {
+        long usedBytes = Long.parseLong(
+                Files.readAllLines(directory.resolve("memory.usage_in_bytes")).get(0));
+        Files.writeString(directory.resolve("memory.limit_in_bytes"), String.valueOf(usedBytes + bytes));
+    }
+
+    public boolean hasOomKill() throws IOException {
+        return !Files.readAllLines(directory.resolve("memory.oom_control")).contains("oom_kill 0");
+    }
+
+    @Override
+    public void close() throws IOException {
+        // The threads of a killed process leave the cgroup some time after its exit is reported.
+        Polling.waitUntil(directory + " can be deleted", Duration.ofMinutes(1), directory.toFile()::delete);
+    }
+}
