@@ -14,6 +14,7 @@ import io.spongepool.node.os.NativeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,21 +26,24 @@ import java.util.concurrent.Executor;
 
 /** Chunks in append-only segment files of several directories, with direct I/O. See journal/disk-store.md. */
 public final class DirectDiskStore implements DiskStore, AutoCloseable {
+    /** Equals the default timeout of a SCSI or NVMe command in Linux. */
+    private static final Duration IO_TIMEOUT = Duration.ofSeconds(30);
+
     private final Map<Long, DiskSegment> segmentsById = new ConcurrentHashMap<>();
     private final Map<DiskDirectory, DiskVolume> volumesByDirectory = new LinkedHashMap<>();
     private final PinTable pins = new PinTable(this::deallocateSlot);
-    private final List<DiskVolume> volumes;
+    final List<DiskVolume> volumes;
     final DiskWriteQueue writeQueue;
     private final ByteBufAllocator allocator;
     private final Executor core;
 
-    private DirectDiskStore(DiskSettings settings, ByteBufAllocator allocator, Executor core) {
+    DirectDiskStore(DiskSettings settings, Duration ioTimeout, ByteBufAllocator allocator, Executor core) {
         this.allocator = allocator;
         this.core = core;
         Map<Long, DiskDevice> devicesByNumber = new ConcurrentHashMap<>();
         for (Path path : settings.directories()) {
             DiskDirectory directory = new DiskDirectory(path, segmentsById);
-            volumesByDirectory.put(directory, new DiskVolume(directory, settings, devicesByNumber));
+            volumesByDirectory.put(directory, new DiskVolume(directory, settings, devicesByNumber, ioTimeout));
         }
         volumes = List.copyOf(volumesByDirectory.values());
         writeQueue = new DiskWriteQueue(volumes, settings.maxBytes(), allocator, core);
@@ -58,7 +62,7 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
                 throw new IOException("Disk directory " + path + " is listed more than once");
             }
         }
-        return new DirectDiskStore(settings, allocator, core);
+        return new DirectDiskStore(settings, IO_TIMEOUT, allocator, core);
     }
 
     @Override
@@ -73,9 +77,21 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
         Objects.checkFromIndexSize(offset, length, slot.length());
         DiskSegment segment = getSegment(slot);
         DiskVolume volume = getVolume(segment);
+        Runnable onTimeout = () -> core.execute(
+                () -> callback.onFailure(createReadFailure("reads in " + volume.directory.path + " have timed out")));
+        if (volume.readWatchdog.isStalled()) {
+            onTimeout.run();
+            return;
+        }
+        IoWatchdog.Operation operation = volume.readWatchdog.startOperation(onTimeout);
         // Without the pin, a concurrent free would make the read return zeros.
         pins.pinSlot(address);
         volume.readers.execute(() -> {
+            if (!operation.isPending()) {
+                pins.unpinSlot(address);
+                operation.complete();
+                return;
+            }
             int paddingBytes = offset % NativeFile.BLOCK_BYTES;
             ByteBuf buffer =
                     AlignedBuffers.allocateBuffer(allocator, AlignedBuffers.roundUpToBlock(paddingBytes + length));
@@ -84,13 +100,22 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
                 volume.readRange(segment, slot.offset() + offset - paddingBytes, buffer.nioBuffer());
                 completion = () -> callback.onSuccess(new BufferPayload(buffer.slice(paddingBytes, length)));
             } catch (IOException e) {
-                buffer.release();
-                completion = () -> callback.onFailure(
-                        new Failure(Failure.Kind.UNAVAILABLE, "Cannot read a chunk from disk: " + e.getMessage()));
+                completion = () -> {
+                    buffer.release();
+                    callback.onFailure(createReadFailure(String.valueOf(e.getMessage())));
+                };
             }
             pins.unpinSlot(address);
-            core.execute(completion);
+            if (operation.complete()) {
+                core.execute(completion);
+            } else {
+                buffer.release();
+            }
         });
+    }
+
+    private static Failure createReadFailure(String reason) {
+        return new Failure(Failure.Kind.UNAVAILABLE, "Cannot read a chunk from disk: " + reason);
     }
 
     @Override
@@ -155,9 +180,7 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
 
     private void deallocateSlot(long address, int unusedCapacity) {
         DiskAddress slot = DiskAddress.decode(address);
-        DiskSegment segment = getSegment(slot);
-        segment.directory.freeRange(segment, slot.offset(), slot.length());
-        getVolume(segment).scheduleRelease();
+        getVolume(getSegment(slot)).freeRange(slot);
     }
 
     private DiskSegment getSegment(DiskAddress slot) {

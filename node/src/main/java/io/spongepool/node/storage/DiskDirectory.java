@@ -1,5 +1,7 @@
 package io.spongepool.node.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spongepool.node.os.NativeFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -111,7 +113,11 @@ final class DiskDirectory {
         return segment.restoreRange(offset, length);
     }
 
-    synchronized void freeRange(DiskSegment segment, int offset, int length) {
+    void freeRange(DiskAddress range) {
+        freeRange(requireNonNull(segmentsById.get(range.segmentId())), range.offset(), range.length());
+    }
+
+    private synchronized void freeRange(DiskSegment segment, int offset, int length) {
         segment.freeRange(offset, length);
         segmentsWithFreedRanges.add(segment);
     }

@@ -43,6 +43,11 @@ final class DiskVolume {
     final ExecutorService readers = ThreadPools.createPool("disk-read", READ_DEPTH);
     final ExecutorService writers = ThreadPools.createPool("disk-write", MAX_WRITE_DEPTH);
     private final ExecutorService maintenance = ThreadPools.createPool("disk-maintenance", 1);
+    final IoWatchdog readWatchdog;
+
+    /** Separate from reads, which still complete on a frozen file system or behind a blocked journal. */
+    final IoWatchdog writeWatchdog;
+
     private final DirectoryLock lock = new DirectoryLock();
     private final DiskSettings settings;
     private final Map<Long, DiskDevice> devicesByNumber;
@@ -54,7 +59,10 @@ final class DiskVolume {
     private @Nullable FileStore fileStore;
     private long slotBytes;
 
-    DiskVolume(DiskDirectory directory, DiskSettings settings, Map<Long, DiskDevice> devicesByNumber) {
+    DiskVolume(
+            DiskDirectory directory, DiskSettings settings, Map<Long, DiskDevice> devicesByNumber, Duration ioTimeout) {
+        this.readWatchdog = createWatchdog("read", ioTimeout);
+        this.writeWatchdog = createWatchdog("write", ioTimeout);
         this.directory = directory;
         this.settings = settings;
         this.devicesByNumber = devicesByNumber;
@@ -70,7 +78,7 @@ final class DiskVolume {
         List<DiskDevice> devices = new ArrayList<>(volumes.size());
         long sum = 0;
         for (DiskVolume volume : volumes) {
-            if (volume.state == State.HEALTHY && !devices.contains(volume.device)) {
+            if (volume.getState() == State.HEALTHY && !devices.contains(volume.device)) {
                 devices.add(volume.device);
                 sum += value.applyAsLong(volume);
             }
@@ -110,7 +118,18 @@ final class DiskVolume {
     }
 
     State getState() {
-        return state;
+        return isStalled() ? State.FAILED : state;
+    }
+
+    private boolean isStalled() {
+        return readWatchdog.isStalled() || writeWatchdog.isStalled();
+    }
+
+    private IoWatchdog createWatchdog(String operationName, Duration timeout) {
+        return new IoWatchdog(
+                timeout,
+                () -> recordFailure(
+                        new IOException("No " + operationName + " has completed for " + timeout.toSeconds() + " s")));
     }
 
     synchronized void addSlotBytes(long delta) {
@@ -140,7 +159,8 @@ final class DiskVolume {
         maintenance.execute(this::runChecks);
     }
 
-    void scheduleRelease() {
+    void freeRange(DiskAddress range) {
+        directory.freeRange(range);
         if (releaseScheduled.compareAndSet(false, true)) {
             ThreadPools.scheduleTask(maintenance, RELEASE_DELAY, () -> {
                 releaseScheduled.set(false);
@@ -200,9 +220,13 @@ final class DiskVolume {
         directory.sealIdleSegment(SEGMENT_IDLE_TIME);
         releaseFreedSpace();
         try {
-            if (state != State.HEALTHY && System.nanoTime() - retryNanos >= 0) {
+            if (state != State.HEALTHY && !isStalled() && System.nanoTime() - retryNanos >= 0) {
                 attachDirectory();
                 WriteRateProbe.checkWritable(directory);
+                if (state == State.FAILED) {
+                    // A write that was blocked during the failure distorts the estimate.
+                    device.writeRate.discardSamples();
+                }
                 state = State.HEALTHY;
                 LOG.info("Disk directory {} is writable again", directory.path);
             }
@@ -224,7 +248,12 @@ final class DiskVolume {
                 if (settings.writeBytesPerSecond() == 0
                         && settings.maxBytes() > 0
                         && target.writeRate.needsProbe(System.nanoTime())) {
-                    WriteRateProbe.measureDevice(target, directory, maintenance::isShutdown);
+                    IoWatchdog.Operation probe = writeWatchdog.startOperation(() -> {});
+                    try {
+                        WriteRateProbe.measureDevice(target, directory, maintenance::isShutdown);
+                    } finally {
+                        probe.complete();
+                    }
                     target.sampleContention(getWriteBytesPerSecond());
                 }
             } finally {

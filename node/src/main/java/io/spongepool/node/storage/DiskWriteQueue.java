@@ -8,7 +8,6 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.ChunkStore;
 import io.spongepool.node.buffer.BufferPayload;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -144,7 +143,19 @@ final class DiskWriteQueue {
         lastVolumeIndex = volumeIndex;
         long spareBytes =
                 Math.min(maxBytes - slotBytes, volume.getDevice().getAvailableBytes()) / (4L * volumes.size());
-        volume.writers.execute(() -> runBatch(volumeIndex, batch, spareBytes));
+        // The writer has its own references, because the kernel may read the bytes after the requests time out.
+        List<Payload> sources = new ArrayList<>(batch.size());
+        batch.forEach(member -> sources.add(member.data.share()));
+        IoWatchdog.Operation operation =
+                volume.writeWatchdog.startOperation(() -> finishBatch(volumeIndex, batch, null));
+        volume.writers.execute(() -> {
+            DiskAddress range = writeBatch(volume, batch, sources, spareBytes);
+            if (operation.complete()) {
+                finishBatch(volumeIndex, batch, range);
+            } else if (range != null) {
+                volume.freeRange(range);
+            }
+        });
     }
 
     private void dequeueRequest(Request request) {
@@ -152,14 +163,9 @@ final class DiskWriteQueue {
         queuedBytes -= request.capacity;
     }
 
-    private void runBatch(int volumeIndex, List<Request> batch, long spareBytes) {
+    /** {@code range} is null after an error or a timeout. */
+    private void finishBatch(int volumeIndex, List<Request> batch, @Nullable DiskAddress range) {
         DiskVolume volume = volumes.get(volumeIndex);
-        DiskAddress range = null;
-        try {
-            range = writeBatch(volume, batch, spareBytes);
-        } catch (IOException e) {
-            volume.recordFailure(e);
-        }
         List<Request> rejected = new ArrayList<>();
         synchronized (this) {
             batchCounts[volumeIndex]--;
@@ -174,25 +180,35 @@ final class DiskWriteQueue {
         }
     }
 
-    private DiskAddress writeBatch(DiskVolume volume, List<Request> batch, long spareBytes) throws IOException {
-        List<ByteBuffer> buffers = new ArrayList<>(batch.size());
-        List<ByteBuf> copies = new ArrayList<>();
-        try {
-            for (Request request : batch) {
-                ByteBuf source = BufferPayload.unwrap(request.data);
-                if (!AlignedBuffers.isAligned(source)) {
-                    int length = source.readableBytes();
-                    source = AlignedBuffers.allocateBuffer(allocator, request.paddedLength)
-                            .setBytes(0, source, source.readerIndex(), length)
-                            .setZero(length, request.paddedLength - length);
-                    copies.add(source);
-                }
-                buffers.add(source.nioBuffer());
-            }
-            return volume.appendBuffers(buffers, spareBytes);
-        } finally {
-            copies.forEach(ByteBuf::release);
+    /** Writes and releases {@code sources}, one for each request. Returns null after an error. */
+    private @Nullable DiskAddress writeBatch(
+            DiskVolume volume, List<Request> batch, List<Payload> sources, long spareBytes) {
+        List<ByteBuf> buffers = new ArrayList<>(batch.size());
+        for (int index = 0; index < batch.size(); index++) {
+            buffers.add(prepareBuffer(batch.get(index), BufferPayload.unwrap(sources.get(index))));
         }
+        try {
+            return volume.appendBuffers(buffers.stream().map(ByteBuf::nioBuffer).toList(), spareBytes);
+        } catch (IOException e) {
+            volume.recordFailure(e);
+            return null;
+        } finally {
+            buffers.forEach(ByteBuf::release);
+        }
+    }
+
+    /** Exchanges the reference to {@code source} for one to an aligned buffer with the same bytes. */
+    private ByteBuf prepareBuffer(Request request, ByteBuf source) {
+        // An eviction is copied, so that a blocked write does not pin the pool memory that a reclaim waits for.
+        if (!request.urgent && AlignedBuffers.isAligned(source)) {
+            return source;
+        }
+        int length = source.readableBytes();
+        ByteBuf copy = AlignedBuffers.allocateBuffer(allocator, request.paddedLength)
+                .setBytes(0, source, source.readerIndex(), length)
+                .setZero(length, request.paddedLength - length);
+        source.release();
+        return copy;
     }
 
     private void requeueBatch(DiskVolume volume, List<Request> batch, List<Request> rejected) {

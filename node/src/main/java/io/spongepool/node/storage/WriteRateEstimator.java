@@ -37,6 +37,11 @@ final class WriteRateEstimator {
         return sampleCount == 0 || nowNanos - lastSampleNanos > MAX_SAMPLE_AGE_NANOS;
     }
 
+    /** Makes the next sample replace the estimate. */
+    synchronized void discardSamples() {
+        sampleCount = 0;
+    }
+
     synchronized void recordWriteStart(long nowNanos) {
         if (pendingWriteCount++ == 0) {
             windowIdleNanos += nowNanos - lastCompletionNanos;

@@ -8,8 +8,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.spongepool.core.api.Payload;
 import io.spongepool.node.os.TestMount;
+import io.spongepool.node.os.TmpfsDirectoryFactory;
 import io.spongepool.node.storage.StoreDriver.Chunk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -160,6 +163,53 @@ class DirectDiskStoreTest {
     }
 
     @Test
+    void redirectsBlockedWritesAndKeepsTheirBuffersUntilTheyReturn(
+            @TempDir(factory = TmpfsDirectoryFactory.class) Path blockedDirectory) throws IOException {
+        assumeFalse(Files.getFileStore(root).equals(Files.getFileStore(blockedDirectory)), "needs two file systems");
+        List<Chunk> chunks;
+        synchronized (startStoreAndGetIoMonitor(List.of(blockedDirectory, root))) {
+            chunks = driver.writeChunks(store, 16, MIB);
+
+            assertThat(store.listFailedDirectories()).containsExactly(blockedDirectory);
+            assertThat(driver.allocator.getUsedBytes()).isGreaterThanOrEqualTo(2 * MIB);
+            driver.verifyChunks(store, chunks);
+        }
+
+        await().atMost(TIMEOUT).until(() -> store.listFailedDirectories().isEmpty());
+        await().atMost(TIMEOUT).until(() -> listSegments(blockedDirectory).isEmpty());
+        driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
+        assertThat(listSegments(blockedDirectory)).isNotEmpty();
+        driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void failsOperationsOfOnlyDirectoryWhileItIsBlocked(
+            @TempDir(factory = TmpfsDirectoryFactory.class) Path directory) {
+        Object ioMonitor = startStoreAndGetIoMonitor(List.of(directory));
+        List<Chunk> chunks = driver.writeChunks(store, 12, MIB);
+        synchronized (ioMonitor) {
+            CompletableFuture<Chunk> write = driver.startWrite(store, MIB, true);
+            List<CompletableFuture<Payload>> reads = chunks.stream()
+                    .map(chunk -> driver.<Payload>startCall(callback -> store.read(chunk.address(), 0, MIB, callback)))
+                    .toList();
+
+            for (CompletableFuture<Payload> read : reads) {
+                assertThatThrownBy(read::join).hasMessageContainingAll("UNAVAILABLE", directory + " have timed out");
+            }
+            assertThatThrownBy(write::join).hasMessageContaining("1 of 1 have failed");
+            assertThat(driver.<Payload>startCall(
+                            callback -> store.read(chunks.get(0).address(), 0, 1, callback)))
+                    .failsWithin(TIMEOUT);
+            assertThat(store.getAvailableBytes()).isZero();
+            freeChunks(store, chunks.subList(1, 12));
+        }
+
+        await().atMost(TIMEOUT).until(() -> store.getAvailableBytes() == 31 * MIB);
+        await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(directory) < 2 * MIB);
+        driver.verifyChunks(store, chunks.subList(0, 1));
+    }
+
+    @Test
     void returnsSpaceThatWasFreedDuringOutage() throws IOException {
         Path directory = root.resolve("disk");
         startStore(new DiskSettings(List.of(directory), Long.MAX_VALUE, 0, WRITE_RATE));
@@ -227,6 +277,17 @@ class DirectDiskStoreTest {
 
         assertThatThrownBy(() -> startStore(new DiskSettings(List.of(root, link), MIB, 0, 0)))
                 .hasMessageContaining("listed more than once");
+    }
+
+    /** Returns a monitor that each read and write on the first directory's device takes once it has its buffers. */
+    private Object startStoreAndGetIoMonitor(List<Path> directories) {
+        store = new DirectDiskStore(
+                new DiskSettings(directories, 32 * MIB, 0, WRITE_RATE),
+                Duration.ofSeconds(5),
+                driver.allocator,
+                driver.core);
+        store.finishRestore();
+        return store.volumes.get(0).getDevice().writeRate;
     }
 
     private void startStore(DiskSettings settings) throws IOException {
