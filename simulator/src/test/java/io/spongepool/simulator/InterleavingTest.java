@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forces interleavings that random seeds rarely reach. Node 0 is the owner and has no space; the last is the tracker. */
 class InterleavingTest {
@@ -183,6 +184,45 @@ class InterleavingTest {
         assertThat(nodes.get(0).getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isPositive();
         restartNode(nodes.get(2));
         verifyFileAndCleanup();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silentlyCorruptCopiesAreRepairedWithoutReadOrRestart(boolean onDisk) {
+        SimulatedNode holder = corruptLongHeldCopies(onDisk);
+        queue.runFor(3 * SECOND);
+        assertThat(holder.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL)).isGreaterThan(3);
+        queue.runFor(30 * SECOND);
+        assertThat(nodes.get(0).getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL))
+                .isEqualTo(holder.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL));
+        restartNode(nodes.get(2));
+        verifyFileAndCleanup();
+    }
+
+    @Test
+    void periodicScrubSlowsDownDuringTaskIo() {
+        SimulatedNode holder = corruptLongHeldCopies(true);
+        SimulatedClient localTask = new SimulatedClient(holder, 2, failures::add);
+        for (long offset = 0; offset < 100; offset++) {
+            localTask.append(0, offset, 1, false, Callback.of(length -> {}, failures::add));
+            queue.runFor(SECOND / 20);
+        }
+        assertThat(holder.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL)).isEqualTo(3);
+    }
+
+    /** Corrupts all copies of a holder, and returns it when it has found the first. */
+    private SimulatedNode corruptLongHeldCopies(boolean onDisk) {
+        writeFileOnNewCluster(5);
+        SimulatedNode holder = nodes.get(1);
+        holder.execute(core -> core.getAdminService().setLendLimit(onDisk ? 0 : Long.MAX_VALUE));
+        queue.runFor(5 * SECOND);
+        holder.faultyUntilNanos = queue.getNanos();
+        (onDisk ? holder.disk : holder.lentMemory).corruptSlots(1);
+        queue.runFor(1180 * SECOND);
+        assertThat(holder.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL)).isZero();
+        assertThat(queue.runUntil(() -> holder.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL) > 0, 30 * SECOND))
+                .isTrue();
+        return holder;
     }
 
     static IntStream listCrashPoints() {

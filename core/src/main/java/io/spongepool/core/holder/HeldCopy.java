@@ -23,6 +23,9 @@ final class HeldCopy {
     State state = State.WRITING;
     long address;
 
+    /** The copy existed when a pass of {@link PeriodicScrubber} started. */
+    boolean seenByScrubber;
+
     HeldCopy(Lease lease, long sequence, int length, int checksum, boolean ownerBacked) {
         this.lease = lease;
         this.sequence = sequence;

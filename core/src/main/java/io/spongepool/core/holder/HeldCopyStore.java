@@ -19,6 +19,9 @@ final class HeldCopyStore {
     /** Some disk copies may be unreadable. {@link DiskScrubber} clears this. */
     boolean diskSuspect;
 
+    /** The bytes that owners have requested so far. */
+    long servedBytes;
+
     private final NodeContext context;
     private final Capacity capacity;
     private final MemoryStore memory;
@@ -101,6 +104,7 @@ final class HeldCopyStore {
     }
 
     void read(HeldCopy copy, int offset, int length, Callback<Payload> callback) {
+        servedBytes += length;
         if (copy.state != HeldCopy.State.UNVERIFIED) {
             readSlot(copy, offset, length, callback);
             return;

@@ -21,6 +21,7 @@ public final class Holder {
     private final Reclaimer reclaimer;
     private final Admission admission;
     private final DiskScrubber scrubber;
+    private final PeriodicScrubber periodicScrubber;
     private final ByteSemaphore diskReadBuffers;
 
     public Holder(NodeContext context, Capacity capacity) {
@@ -30,6 +31,7 @@ public final class Holder {
         this.reclaimer = new Reclaimer(context, capacity, store, leases);
         this.admission = new Admission(context, capacity, store, leases, reclaimer);
         this.scrubber = new DiskScrubber(context, store, leases);
+        this.periodicScrubber = new PeriodicScrubber(context, capacity, store, leases);
         this.diskReadBuffers = new ByteSemaphore("disk read buffers", context.settings.getInboundBufferBytes() / 2);
     }
 
@@ -64,6 +66,7 @@ public final class Holder {
         admission.onTick();
         reclaimer.onTick();
         scrubber.onTick();
+        periodicScrubber.onTick();
     }
 
     public void replay(LogRecord record) {
