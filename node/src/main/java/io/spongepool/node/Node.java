@@ -5,6 +5,7 @@ import io.spongepool.core.api.AdminService;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.MemoryStore;
+import io.spongepool.core.port.MetadataLog;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.admin.NodeAdminHandler;
 import io.spongepool.node.admin.NodeSnapshot;
@@ -22,7 +23,8 @@ import io.spongepool.node.local.LocalSettings;
 import io.spongepool.node.memory.OomScore;
 import io.spongepool.node.memory.PoolLimitController;
 import io.spongepool.node.memory.PoolSettings;
-import io.spongepool.node.metadata.MappedMetadataLog;
+import io.spongepool.node.metadata.CorruptLogException;
+import io.spongepool.node.metadata.LogQuarantine;
 import io.spongepool.node.os.ProcfsProcessMonitor;
 import io.spongepool.node.peer.PeerNetwork;
 import io.spongepool.node.peer.PeerSettings;
@@ -35,6 +37,7 @@ import io.spongepool.node.storage.MappedMemoryStore;
 import io.spongepool.node.storage.ParityProcessor;
 import io.spongepool.node.storage.PayloadWorkers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -45,6 +48,7 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +73,7 @@ final class Node {
         Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
         register(DirectoryLock.acquire(memoryDirectory, config.get(Settings.DISK_DIRECTORIES)));
         OomScore.preferThisProcess();
+        MetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryDirectory, config.getStagingBytes());
 
         core = new CoreExecutor(fatalErrorHandler);
         NodeAllocator allocator = new NodeAllocator();
@@ -87,12 +92,12 @@ final class Node {
                         localMemory,
                         lentMemory,
                         disk,
-                        MappedMetadataLog.open(memoryDirectory),
+                        metadataLog,
                         new ParityProcessor(allocator, workers, core),
                         new ProcfsProcessMonitor(),
                         new OperatorLog()));
         admin = nodeCore.getAdminService();
-        CompletableFuture.runAsync(nodeCore::start, core).join();
+        startCore(nodeCore, memoryDirectory);
 
         PoolLimitController poolLimit =
                 PoolLimitController.start(createPoolSettings(config), admin, localMemory, lentMemory, core);
@@ -163,6 +168,19 @@ final class Node {
             resource.close();
         }
         LOG.info("Stopped");
+    }
+
+    /** A failed replay leaves partial state, so the process exits and its next start finds no log. */
+    private void startCore(NodeCore nodeCore, Path memoryDirectory) throws IOException {
+        try {
+            CompletableFuture.runAsync(nodeCore::start, core).join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof UncheckedIOException error
+                    && error.getCause() instanceof CorruptLogException cause) {
+                LogQuarantine.quarantineLog(memoryDirectory, cause);
+            }
+            throw e;
+        }
     }
 
     private long fetchLentBytes() {

@@ -67,26 +67,30 @@ final class LogFile implements AutoCloseable {
     }
 
     /** Checks the header and the committed bytes, and prepares to append after them. */
-    void verifyContents() throws CorruptLogException {
+    void verifyContents() throws IOException {
         if (capacity < HEADER_BYTES || bytes.getInt(0) != MAGIC) {
             throw new CorruptLogException(path, "the header is missing");
         }
-        if (bytes.getInt(VERSION_OFFSET) != VERSION) {
-            throw new CorruptLogException(
-                    path,
-                    "it has format version " + bytes.getInt(VERSION_OFFSET) + ", and this node reads version "
-                            + VERSION);
-        }
-        if (isCommitted()) {
-            length = bytes.getInt(COMMIT_OFFSET);
-            if (length < HEADER_BYTES || length > capacity) {
-                throw new CorruptLogException(
-                        path, "the committed length " + length + " is outside the file's " + capacity + " bytes");
-            }
+        length = isCommitted() ? bytes.getInt(COMMIT_OFFSET) : HEADER_BYTES;
+        boolean lengthValid = length >= HEADER_BYTES && length <= capacity;
+        if (lengthValid) {
             computeChecksum();
-            if (bytes.getLong(COMMIT_OFFSET) != getCommitWord()) {
-                throw new CorruptLogException(path, "the checksum of its " + length + " bytes does not match");
-            }
+        }
+        boolean checksumValid = lengthValid && bytes.getLong(COMMIT_OFFSET) == getCommitWord();
+        int version = bytes.getInt(VERSION_OFFSET);
+        // A checksum that is valid for VERSION proves that only the version field is damaged.
+        if (version > VERSION && !checksumValid) {
+            throw new UnsupportedLogVersionException(path, version, VERSION);
+        }
+        if (version != VERSION) {
+            throw new CorruptLogException(path, "the version field has the corrupt value " + version);
+        }
+        if (!lengthValid) {
+            throw new CorruptLogException(
+                    path, "the committed length " + length + " is outside the file's " + capacity + " bytes");
+        }
+        if (isCommitted() && !checksumValid) {
+            throw new CorruptLogException(path, "the checksum of its " + length + " bytes does not match");
         }
     }
 
@@ -170,7 +174,11 @@ final class LogFile implements AutoCloseable {
 
     private void computeChecksum() {
         checksum.reset();
-        checksum.update(bytes.slice(0, COMMIT_OFFSET));
+        checksum.update(ByteBuffer.allocate(COMMIT_OFFSET)
+                .putInt(MAGIC)
+                .putInt(VERSION)
+                .putLong(getGeneration())
+                .flip());
         checksum.update(getRecords());
     }
 

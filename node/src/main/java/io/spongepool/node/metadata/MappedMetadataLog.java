@@ -2,6 +2,7 @@ package io.spongepool.node.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.port.MetadataLog;
 import java.io.IOException;
@@ -29,12 +30,16 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MappedMetadataLog.class);
 
     /** Room for the records of operations that were admitted before {@link #canGrow} became false. */
-    private static final int MARGIN_BYTES = 256 << 10;
+    private static final int BASE_MARGIN_BYTES = 256 << 10;
+
+    /** The longest record that places one staged chunk: a stripe of that chunk and its parity. */
+    private static final int PLACEMENT_RECORD_BYTES = 64;
 
     private static final int MIN_INTERVAL_BYTES = 128 << 10;
     private static final int PREFERRED_INTERVAL_BYTES = 4 << 20;
     private static final long GROWTH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final long marginBytes;
     private LogFile active;
     private LogFile standby;
     private @Nullable RecordEncoder encoder;
@@ -44,21 +49,23 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private boolean growthFailed;
     private boolean closed;
 
-    private MappedMetadataLog(LogFile active, LogFile standby) {
+    private MappedMetadataLog(LogFile active, LogFile standby, long stagingBytes) {
+        this.marginBytes = BASE_MARGIN_BYTES
+                + Math.min(stagingBytes / CoreSettings.MIN_CHUNK_BYTES * PLACEMENT_RECORD_BYTES, LogFile.MAX_BYTES / 2);
         this.active = active;
         this.standby = standby;
     }
 
     /**
-     * Opens or creates the log in the existing {@code memoryDirectory}.
+     * Opens or creates the log in the existing {@code memoryDirectory}. It keeps room to place {@code stagingBytes} of
+     * the smallest chunks.
      *
      * @throws CorruptLogException if the log is damaged, in which case it is left unchanged
      */
-    public static MappedMetadataLog open(Path memoryDirectory) throws IOException {
+    public static MappedMetadataLog open(Path memoryDirectory, long stagingBytes) throws IOException {
         List<LogFile> files = new ArrayList<>();
         try {
-            for (String name : List.of("metadata-0", "metadata-1")) {
-                Path path = memoryDirectory.resolve(name);
+            for (Path path : listPaths(memoryDirectory)) {
                 if (Files.notExists(path)) {
                     LogFile.createFile(path);
                 }
@@ -75,16 +82,22 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
                 }
                 active.commitGeneration(0);
             }
+            files.get(0).markSuperseded(active.getGeneration());
             for (LogFile file : files) {
-                file.ensureCapacity(getRequiredCapacity(MIN_INTERVAL_BYTES));
+                file.ensureCapacity(2 * MIN_INTERVAL_BYTES + BASE_MARGIN_BYTES);
             }
-            return new MappedMetadataLog(active, files.get(0));
+            return new MappedMetadataLog(active, files.get(0), stagingBytes);
         } catch (IOException e) {
             files.forEach(LogFile::close);
             throw e;
         }
     }
 
+    static List<Path> listPaths(Path memoryDirectory) {
+        return List.of(memoryDirectory.resolve("metadata-0"), memoryDirectory.resolve("metadata-1"));
+    }
+
+    /** Throws with a {@link CorruptLogException} as the cause if a record cannot be decoded or applied. */
     @Override
     public void replay(Consumer<LogRecord> consumer) {
         checkOpen();
@@ -92,6 +105,10 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
             encoder = new RecordEncoder(new RecordDecoder(active.path, active.getRecords()).decodeRecords(consumer));
         } catch (CorruptLogException e) {
             throw new UncheckedIOException(e.getMessage(), e);
+        } catch (RuntimeException e) {
+            CorruptLogException cause = new CorruptLogException(active.path, "its records are inconsistent: " + e);
+            cause.initCause(e);
+            throw new UncheckedIOException(cause.getMessage(), cause);
         }
         compactionLength = (long) active.getLength() + MIN_INTERVAL_BYTES;
     }
@@ -166,16 +183,16 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
             shrinkFiles((int) getRequiredCapacity(plannedLength));
         }
         long spareBytes = getLengthLimit() - MIN_INTERVAL_BYTES - length;
-        compactionLength = length + Math.max(Math.min(intervalBytes, spareBytes), (length + MARGIN_BYTES) / 16);
+        compactionLength = length + Math.max(Math.min(intervalBytes, spareBytes), (length + BASE_MARGIN_BYTES) / 16);
     }
 
     /** Returns the length up to which live state may grow without more space. */
     private long getLengthLimit() {
-        return ((long) Math.min(active.getCapacity(), standby.getCapacity()) - MARGIN_BYTES) / 2;
+        return ((long) Math.min(active.getCapacity(), standby.getCapacity()) - marginBytes) / 2;
     }
 
-    private static long getRequiredCapacity(long length) {
-        return 2 * length + MARGIN_BYTES;
+    private long getRequiredCapacity(long length) {
+        return 2 * length + marginBytes;
     }
 
     private boolean reserveSpace(long length) {

@@ -162,7 +162,7 @@ class MappedMetadataLogTest {
 
         Files.write(file, Arrays.copyOf(bytes, 50));
         assertThatThrownBy(() -> readLog(directory)).hasMessageContaining("outside the file's 50 bytes");
-        Files.write(file, ByteBuffer.wrap(bytes).putInt(4, 2).array());
+        Files.write(file, ByteBuffer.wrap(bytes).putInt(4, 2).putInt(20, 0).array());
         assertThatThrownBy(() -> readLog(directory)).hasMessageContaining("format version 2");
         Files.delete(file);
         assertThatThrownBy(() -> readLog(directory)).hasMessageContainingAll(file.toString(), "is missing");
@@ -185,6 +185,43 @@ class MappedMetadataLogTest {
             compactToRange(log, 0, 0);
             assertThat(log.canGrow()).isTrue();
             assertThat(mount.getUsedBytes() - Files.size(filler)).isLessThan(2 << 20);
+        }
+    }
+
+    @Test
+    void placesFullStagingOfSmallestChunksOnFullTmpfs() throws IOException {
+        int stagingBytes = 128 << 20;
+        Location remote = new Location.Remote(new NodeInfo("worker:7420", "worker", "/rack"), 1L << 50, true, false);
+        List<LogRecord.ChunkState> members =
+                List.of(new LogRecord.ChunkState(0, 4096, -1, remote), new LogRecord.ChunkState(-1, 4096, -1, remote));
+        try (TestMount mount = TestMount.mountTmpfs(directory, 32 << 20);
+                MappedMetadataLog log = MappedMetadataLog.open(directory, stagingBytes)) {
+            log.replay(record -> {});
+            int fileCount = stagingBytes / 4096;
+            for (long fileId = 0; fileId < fileCount; fileId++) {
+                assertThat(log.canGrow()).isTrue();
+                Location staged = new Location.Staged(fileId * 4096, 4096);
+                log.append(new LogRecord.FileUpdated(
+                        1, fileId, List.of(new LogRecord.ChunkState(0, 4096, 0, staged)), true));
+            }
+            mount.fillFreeSpace();
+
+            LongStream.range(0, fileCount)
+                    .forEach(fileId -> log.append(new LogRecord.StripeCommitted(1, fileId, members)));
+
+            assertThat(readLog(directory)).hasSize(2 * fileCount);
+        }
+    }
+
+    @Test
+    void reportsRecordThatCannotBeAppliedAsCorruption() throws IOException {
+        writeSampleLog();
+        try (MappedMetadataLog log = MappedMetadataLog.open(directory, 0)) {
+            assertThatThrownBy(() -> log.replay(record -> {
+                        throw new IllegalStateException("unknown session");
+                    }))
+                    .hasCauseInstanceOf(CorruptLogException.class)
+                    .hasMessageContaining("unknown session");
         }
     }
 
@@ -232,7 +269,7 @@ class MappedMetadataLogTest {
             printDuration("third compaction", () -> log.compact(stripes::forEach));
         }
         List<LogRecord> replayed = new ArrayList<>();
-        try (MappedMetadataLog log = MappedMetadataLog.open(directory);
+        try (MappedMetadataLog log = MappedMetadataLog.open(directory, 0);
                 InputStream file = Files.newInputStream(directory.resolve("metadata-0"))) {
             printDuration("replay", () -> log.replay(replayed::add));
             int length = ByteBuffer.wrap(file.readNBytes(LogFile.HEADER_BYTES)).getInt(LogFile.COMMIT_OFFSET);
@@ -269,7 +306,7 @@ class MappedMetadataLogTest {
     }
 
     private static MappedMetadataLog openLog(Path directory) throws IOException {
-        MappedMetadataLog log = MappedMetadataLog.open(directory);
+        MappedMetadataLog log = MappedMetadataLog.open(directory, 0);
         log.replay(record -> {});
         return log;
     }

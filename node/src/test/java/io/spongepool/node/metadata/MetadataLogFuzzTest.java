@@ -67,6 +67,8 @@ class MetadataLogFuzzTest {
             assertThat(SampleRecords.readLog(directory)).hasSizeLessThan(input.length);
         } catch (CorruptLogException | UncheckedIOException e) {
             assertThat(e).hasMessageStartingWith("Cannot read the metadata log");
+        } catch (UnsupportedLogVersionException e) {
+            assertThat(ByteBuffer.wrap(input).getInt(4)).isGreaterThan(1);
         }
     }
 }

@@ -62,7 +62,7 @@ final class SampleRecords {
     }
 
     static List<LogRecord> readLog(Path directory) throws IOException {
-        try (MappedMetadataLog log = MappedMetadataLog.open(directory)) {
+        try (MappedMetadataLog log = MappedMetadataLog.open(directory, 0)) {
             List<LogRecord> records = new ArrayList<>();
             log.replay(records::add);
             return records;

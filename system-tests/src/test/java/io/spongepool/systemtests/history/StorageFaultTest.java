@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
 import io.spongepool.protocol.Tier;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +70,59 @@ class StorageFaultTest extends FaultTestBase {
     void failsExplicitlyAfterOwnerDirectoryFails() throws Exception {
         errorsExpected = true;
         failSecondDirectory(OWNER).close();
+    }
+
+    @Tag("long")
+    @ParameterizedTest
+    @ValueSource(ints = {OWNER, LENDER})
+    void continuesWritesAndReclaimWhileDirectoryHangs(int nodeIndex) throws Exception {
+        TestDisk disk = startWithSecondDirectory(nodeIndex);
+        waitForMetric(LENDER, "LENT_BYTES", 8 * MIB);
+        disk.blockWrites();
+        try {
+            cluster.startReclaim(LENDER, 0);
+            cluster.startLoad(OWNER, "--data=384m").waitUntilReady();
+            waitForLogMessage(nodeIndex, "No write has completed for 30 s");
+            cluster.finishReclaims();
+            waitForProgress();
+        } finally {
+            disk.resumeWrites();
+        }
+        waitForLogMessage(nodeIndex, "is writable again");
+        killSecondMachineAfterRepair();
+    }
+
+    @Tag("long")
+    @ParameterizedTest
+    @ValueSource(ints = {OWNER, LENDER})
+    void startsWithoutStateAfterMetadataLogCorruption(int nodeIndex) throws Exception {
+        errorsExpected = nodeIndex == OWNER;
+        startLoadedCluster(createBuilder());
+        cluster.killNode(nodeIndex);
+        cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
+        for (String name : List.of("metadata-0", "metadata-1")) {
+            Path file = cluster.getNode(nodeIndex).getMemoryDirectory().resolve(name);
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[30] ^= 1;
+            Files.write(file, bytes);
+        }
+        cluster.startNode(nodeIndex);
+        waitForLogMessage(nodeIndex, "The node discards its state");
+        if (errorsExpected) {
+            // The sessions have ended, so the calls of their tasks fail until they exit.
+            ownerLoad.requestFinish();
+            assertThat(ownerLoad.waitForExit()).isTrue();
+        }
+        cluster.endFault(Operation.STORAGE_FAULT, nodeIndex);
+        cluster.startLoad(OWNER).waitUntilReady();
+        killSecondMachineAfterRepair();
+    }
+
+    private void waitForLogMessage(int nodeIndex, String message) throws Exception {
+        RecordedCluster.waitUntil(
+                "node " + nodeIndex + " logs '" + message + "'",
+                Duration.ofMinutes(1),
+                () -> Files.readString(cluster.getNode(nodeIndex).getLogFile()).contains(message));
     }
 
     private TestDisk failSecondDirectory(int nodeIndex) throws Exception {

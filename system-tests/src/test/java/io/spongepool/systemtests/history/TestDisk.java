@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** An ext4 file system on a loop device, which can be made to return real ENOSPC and EIO errors. */
+/** An ext4 file system on a loop device, which can be made to return real ENOSPC and EIO errors, or to hang. */
 final class TestDisk implements AutoCloseable {
     private final Path mountPoint;
     private final Path imageFile;
@@ -34,6 +34,15 @@ final class TestDisk implements AutoCloseable {
 
     void releaseFilledSpace() throws IOException {
         Files.delete(mountPoint.resolve("filler"));
+    }
+
+    /** Blocks every write to the file system in the kernel, until {@link #resumeWrites}. */
+    void blockWrites() throws IOException {
+        Commands.runCommand("fsfreeze", "--freeze", mountPoint);
+    }
+
+    void resumeWrites() throws IOException {
+        Commands.runCommand("fsfreeze", "--unfreeze", mountPoint);
     }
 
     /** Shrinks the device to zero sectors, so that every request to it fails. */
