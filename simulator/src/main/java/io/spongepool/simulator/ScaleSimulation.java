@@ -10,6 +10,7 @@ import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
+import io.spongepool.simulator.model.SimulatedNode.Hardware;
 import io.spongepool.simulator.model.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,63 +20,63 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** A fault-free cluster at true size: 10 Gbit/s links, one 150 MiB/s disk each, and simultaneous spills of 30 to 80 GB. */
+/** Runs a {@link ScaleScenario}: all tasks start together, write their spills and read them back. */
 public final class ScaleSimulation {
-    /** The chunk size at true size, which keeps the number of events manageable. */
-    private static final int COARSE_CHUNK_BYTES = 32 << 20;
+    static final int TRACKER_COUNT = 3;
 
-    private static final long DISK_RATE = 150L << 20;
-    private static final int RACK_SIZE = 40;
-    private static final int SEED_COUNT = 3;
-    private static final long GIGABYTE = 1_000_000_000L;
-
-    private final EventQueue queue = new EventQueue(1);
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<Long> spillNanos = new ArrayList<>();
-
+    private final ScaleScenario scenario;
+    private final EventQueue queue;
     private final int chunkBytes;
+    private final int taskCount;
 
-    private ScaleSimulation(int chunkBytes) {
-        this.chunkBytes = chunkBytes;
+    private ScaleSimulation(ScaleScenario scenario, long seed) {
+        this.scenario = scenario;
+        this.queue = new EventQueue(seed);
+        this.chunkBytes = scenario.chunkBytes();
+        this.taskCount = scenario.taskBytes().size();
     }
 
-    /** Returns figures by name. Spills and chunks are divided by {@code sizeDivisor}, a power of two. */
-    public static Map<String, Double> run(int machineCount, int taskCount, int sizeDivisor) {
-        ScaleSimulation simulation = new ScaleSimulation(COARSE_CHUNK_BYTES / sizeDivisor);
-        simulation.startNodes(machineCount, taskCount);
-        simulation.queue.runFor(15 * Durations.SECOND);
-        for (SimulatedNode node : simulation.nodes) {
-            node.traffic.controlMessageCount = 0;
-        }
-        long maxBytes = 80 * GIGABYTE / sizeDivisor;
-        for (int index = 0; index < taskCount; index++) {
-            simulation.startTask(index, maxBytes - maxBytes * 5 / 8 * index / taskCount);
-        }
-        Violation.check(
-                simulation.queue.runUntil(() -> simulation.spillNanos.size() == taskCount, 7200 * Durations.SECOND),
-                "Liveness: tasks never finish");
-        return simulation.summarize(maxBytes, taskCount);
+    /** Returns figures by name. */
+    public static Map<String, Double> run(ScaleScenario scenario, long seed) {
+        ScaleSimulation simulation = new ScaleSimulation(scenario, seed);
+        simulation.startNodes();
+        simulation.runTasks();
+        return simulation.summarize();
     }
 
-    private void startNodes(int machineCount, int taskCount) {
+    private void startNodes() {
         SimulatedNetwork network = new SimulatedNetwork(queue);
-        List<String> seeds = IntStream.range(machineCount - SEED_COUNT, machineCount)
+        int nodeCount = scenario.nodeCount();
+        List<String> seeds = IntStream.range(nodeCount - TRACKER_COUNT, nodeCount)
                 .mapToObj(index -> "n" + index)
                 .toList();
         NodeParameters settings = new NodeParameters(
-                seeds, chunkBytes, 8, 48, 48, false, Duration.ofSeconds(10), Long.MAX_VALUE, 1_180_000_000L);
-        // 10 TB of idle memory for each 300 tasks, all on the machines without a task.
-        long poolBytes = 10_000 * GIGABYTE / 300 * taskCount / (machineCount - taskCount);
-        for (int index = 0; index < machineCount; index++) {
-            NodeInfo info = new NodeInfo("n" + index, "m" + index, "r" + index % Math.max(1, machineCount / RACK_SIZE));
-            nodes.add(new SimulatedNode(
-                    queue,
-                    network,
-                    info,
-                    settings,
-                    new SimulatedNode.Hardware(index < taskCount ? 0 : poolBytes, 2000 * GIGABYTE, DISK_RATE)));
+                seeds, chunkBytes, 8, 48, 48, false, Duration.ofSeconds(10), Long.MAX_VALUE, scenario.linkRate());
+        Hardware lender = scenario.lender();
+        Hardware owner = new Hardware(scenario.ownerPoolBytes(), lender.diskBytes(), lender.diskRate());
+        int machineCount = Math.max(1, nodeCount / scenario.nodesPerMachine());
+        int rackCount = Math.max(1, nodeCount / scenario.rackSize());
+        for (int index = 0; index < nodeCount; index++) {
+            int machine = index % machineCount;
+            NodeInfo info = new NodeInfo("n" + index, "m" + machine, "r" + machine % rackCount);
+            nodes.add(new SimulatedNode(queue, network, info, settings, index < taskCount ? owner : lender));
         }
         nodes.forEach(SimulatedNode::start);
+        queue.runFor(25 * Durations.SECOND);
+    }
+
+    private void runTasks() {
+        for (SimulatedNode node : nodes) {
+            node.traffic.controlMessageCount = 0;
+        }
+        for (int index = 0; index < taskCount; index++) {
+            startTask(index, scenario.taskBytes().get(index));
+        }
+        Violation.check(
+                queue.runUntil(() -> spillNanos.size() == taskCount, 7200 * Durations.SECOND),
+                "Liveness: tasks never finish");
     }
 
     private void startTask(int index, long bytes) {
@@ -123,9 +124,9 @@ public final class ScaleSimulation {
         throw new Violation("P1: " + failure);
     }
 
-    private Map<String, Double> summarize(long maxBytes, int taskCount) {
+    private Map<String, Double> summarize() {
         double seconds = Collections.max(spillNanos) / 1e9;
-        List<SimulatedNode> nonSeeds = nodes.subList(0, nodes.size() - SEED_COUNT);
+        List<SimulatedNode> nonSeeds = nodes.subList(0, nodes.size() - TRACKER_COUNT);
         var admitted = nodes.stream()
                 .skip(taskCount)
                 .mapToLong(node -> node.getStatus().get(Metric.ADMITTED_BYTES_TOTAL))
@@ -133,13 +134,25 @@ public final class ScaleSimulation {
         var peers =
                 nonSeeds.stream().mapToInt(node -> node.traffic.peers.size()).summaryStatistics();
         Map<String, Double> figures = new LinkedHashMap<>();
-        figures.put("speedup of the slowest task", 2.0 * maxBytes / DISK_RATE / seconds);
+        figures.put(
+                "speedup of the slowest task",
+                2.0 * scenario.taskBytes().get(0) / scenario.lender().diskRate() / seconds);
         figures.put("busiest lender over the mean", admitted.getMax() / admitted.getAverage());
         figures.put(
                 "rejected puts",
                 nodes.stream()
                         .mapToDouble(node -> (double) node.getStatus().get(Metric.REJECTED_PLACEMENTS_TOTAL))
                         .sum());
+        figures.put(
+                "share of puts to other racks",
+                nodes.stream()
+                                .mapToDouble(node -> (double) node.traffic.crossRackPutCount)
+                                .sum()
+                        / Math.max(
+                                1,
+                                nodes.stream()
+                                        .mapToLong(node -> node.traffic.putCount)
+                                        .sum()));
         figures.put("mean peers of a node", peers.getAverage());
         figures.put("most peers of a node", (double) peers.getMax());
         figures.put(

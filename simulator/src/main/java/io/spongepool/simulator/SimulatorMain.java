@@ -1,30 +1,76 @@
 package io.spongepool.simulator;
 
+import io.spongepool.core.message.PeerMessage;
 import java.util.Locale;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 
-/** Runs a range of seeds on all cores, or one cluster at true size. */
+/** Runs a range of seeds on all cores, or one large cluster. */
 public final class SimulatorMain {
+    private static final String USAGE =
+            "Usage: SimulatorMain seeds FIRST_SEED SEED_COUNT | scale NODE_COUNT TASK_COUNT | skew NODE_COUNT TASK_COUNT";
+    private static final int MAX_ARGUMENT = 999_999_999;
+
     private SimulatorMain() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length != 3 || !String.join(" ", arguments).matches("(seeds|scale) \\d{1,9} \\d{1,9}")) {
-            System.err.println("Usage: SimulatorMain seeds FIRST_SEED SEED_COUNT | scale MACHINE_COUNT TASK_COUNT");
+        IntSupplier command;
+        try {
+            command = parseCommand(arguments);
+        } catch (IllegalArgumentException e) {
+            System.err.println(e.getMessage() + "\n" + USAGE);
             System.exit(2);
-        }
-        int first = Integer.parseInt(arguments[1]);
-        int second = Integer.parseInt(arguments[2]);
-        if (arguments[0].equals("scale")) {
-            ScaleSimulation.run(first, second, 1)
-                    .forEach((name, value) -> System.out.printf(Locale.ROOT, "%s: %.2f%n", name, value));
             return;
         }
-        long failureCount = LongStream.range(first, (long) first + second)
+        System.exit(command.getAsInt());
+    }
+
+    /** Validates {@code arguments}, and returns a command that yields the exit code. */
+    static IntSupplier parseCommand(String... arguments) {
+        if (arguments.length != 3) {
+            throw new IllegalArgumentException("Expected 3 arguments, but got " + arguments.length);
+        }
+        return switch (arguments[0]) {
+            case "seeds" -> {
+                int firstSeed = parseNumber("FIRST_SEED", arguments[1], 0, MAX_ARGUMENT);
+                int seedCount = parseNumber("SEED_COUNT", arguments[2], 1, MAX_ARGUMENT);
+                yield () -> runSeeds(firstSeed, seedCount);
+            }
+            case "scale", "skew" -> {
+                int nodeCount = parseNumber(
+                        "NODE_COUNT", arguments[1], ScaleSimulation.TRACKER_COUNT + 1, PeerMessage.MAX_MEMBER_COUNT);
+                int taskCount = parseNumber("TASK_COUNT", arguments[2], 1, nodeCount - 1);
+                ScaleScenario scenario = arguments[0].equals("scale")
+                        ? ScaleScenario.createTrueSize(nodeCount, taskCount, 1)
+                        : ScaleScenario.createSkewed(nodeCount, taskCount);
+                yield () -> runScenario(scenario);
+            }
+            default -> throw new IllegalArgumentException("Unknown command '" + arguments[0] + "'");
+        };
+    }
+
+    private static int parseNumber(String name, String text, int min, int max) {
+        int value = text.matches("\\d{1,9}") ? Integer.parseInt(text) : -1;
+        if (value < min || value > max) {
+            throw new IllegalArgumentException(
+                    name + " must be an integer from " + min + " to " + max + ", but is '" + text + "'");
+        }
+        return value;
+    }
+
+    private static int runScenario(ScaleScenario scenario) {
+        ScaleSimulation.run(scenario, 1)
+                .forEach((name, value) -> System.out.printf(Locale.ROOT, "%s: %.2f%n", name, value));
+        return 0;
+    }
+
+    private static int runSeeds(int firstSeed, int seedCount) {
+        long failureCount = LongStream.range(firstSeed, (long) firstSeed + seedCount)
                 .parallel()
-                .filter(seed -> !runSeed(seed, second == 1))
+                .filter(seed -> !runSeed(seed, seedCount == 1))
                 .count();
-        System.out.println(second + " seeds, " + failureCount + " violations");
-        System.exit(failureCount == 0 ? 0 : 1);
+        System.out.println(seedCount + " seeds, " + failureCount + " violations");
+        return failureCount == 0 ? 0 : 1;
     }
 
     private static boolean runSeed(long seed, boolean verbose) {

@@ -70,9 +70,13 @@ class HerdTest {
         List<Mutation> mutations =
                 Stream.concat(choice.stream(), feedback.stream()).toList();
         try (var loader = Mutation.createClassLoader(mutations, Files.createTempDirectory(directory, "classes"))) {
-            return (Map<?, ?>) loader.loadClass(ScaleSimulation.class.getName())
-                    .getMethod("run", int.class, int.class, int.class)
+            Class<?> scenarioClass = loader.loadClass(ScaleScenario.class.getName());
+            Object scenario = scenarioClass
+                    .getMethod("createTrueSize", int.class, int.class, int.class)
                     .invoke(null, 70, 30, 16);
+            return (Map<?, ?>) loader.loadClass(ScaleSimulation.class.getName())
+                    .getMethod("run", scenarioClass, long.class)
+                    .invoke(null, scenario, 1L);
         }
     }
 }

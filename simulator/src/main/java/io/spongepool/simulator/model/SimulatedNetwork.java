@@ -31,7 +31,7 @@ public final class SimulatedNetwork {
     void send(SimulatedNode sender, String address, PeerMessage message) {
         sender.process.reachCrashPoint();
         SimulatedNode receiver = sender.getPeer(address);
-        sender.traffic.record(address, message);
+        sender.traffic.record(address, message, sender.info.rack().equals(receiver.info.rack()));
         if (message instanceof PeerMessage.Delete delete) {
             delete.sequences().forEach(sequence -> sender.log.onDeleteSent(address, sequence));
         } else if (message instanceof PeerMessage.Evict) {

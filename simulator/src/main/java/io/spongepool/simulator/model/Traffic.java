@@ -11,8 +11,15 @@ public final class Traffic {
     /** Messages other than puts, gets and their replies. */
     public long controlMessageCount;
 
-    void record(String address, PeerMessage message) {
+    public long putCount;
+    public long crossRackPutCount;
+
+    void record(String address, PeerMessage message, boolean sameRack) {
         peers.add(address);
+        if (message instanceof PeerMessage.Put) {
+            putCount++;
+            crossRackPutCount += sameRack ? 0 : 1;
+        }
         boolean data = message instanceof PeerMessage.Put
                 || message instanceof PeerMessage.PutReply
                 || message instanceof PeerMessage.Get
