@@ -173,7 +173,7 @@ final class DestinationSelector {
         if (candidates.isEmpty()) {
             return Destination.Local.WAIT;
         }
-        RemoteHolder holder = chooseHolder(candidates, candidate -> candidate.getFreeMemoryBytes(ownerCanBack));
+        RemoteHolder holder = chooseHolder(candidates, candidate -> candidate.getFreeMemoryBytes(ownerCanBack), true);
         // Only this owner can use its backing, so it goes first and leaves the lenders' to larger spills, unless
         // that would take much of the space of the local disk tier.
         boolean ownerBacks = ownerCanBack
@@ -193,12 +193,13 @@ final class DestinationSelector {
             return Destination.Local.WAIT;
         }
         return new Destination.Remote(
-                chooseHolder(candidates, holder -> 1 + 100_000 / (10L + holder.load.diskQueueMillis())),
+                chooseHolder(candidates, holder -> 1 + 100_000 / (10L + holder.load.diskQueueMillis()), false),
                 PutTarget.DISK);
     }
 
     /** Draws two holders by weight, from this rack if possible, and takes the one with the shorter queue. */
-    private RemoteHolder chooseHolder(List<RemoteHolder> candidates, ToLongFunction<RemoteHolder> weight) {
+    private RemoteHolder chooseHolder(
+            List<RemoteHolder> candidates, ToLongFunction<RemoteHolder> weight, boolean inMemory) {
         List<RemoteHolder> sameRack =
                 filter(candidates, holder -> holder.node.rack().equals(context.self.rack()));
         List<RemoteHolder> preferred = sameRack.isEmpty() ? candidates : sameRack;
@@ -206,6 +207,9 @@ final class DestinationSelector {
         RemoteHolder second = drawWeighted(preferred, weight);
         if (first.getPutBytes() != second.getPutBytes()) {
             return first.getPutBytes() < second.getPutBytes() ? first : second;
+        }
+        if (inMemory && (first.isFullerThan(second) || second.isFullerThan(first))) {
+            return first.isFullerThan(second) ? second : first;
         }
         // A holder divides its inbound budget among its active owners, so a larger window means less competition.
         if (first.load.windowBytes() != second.load.windowBytes()) {

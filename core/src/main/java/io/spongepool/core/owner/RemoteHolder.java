@@ -17,6 +17,7 @@ import java.util.TreeSet;
 final class RemoteHolder {
     private static final int GET_WINDOW_CHUNKS = 8;
     private static final long MIN_GET_WINDOW_BYTES = 4 << 20;
+    private static final double FILL_RATIO_TOLERANCE = 0.02;
 
     final NodeInfo node;
 
@@ -84,6 +85,20 @@ final class RemoteHolder {
 
     long getFreeMemoryBytes(boolean ownerCanBack) {
         return getReportedMemoryBytes(ownerCanBack) - memoryPutBytes.get();
+    }
+
+    /** Returns whether this holder has both more memory in use than {@code other} and a clearly larger part of it. */
+    boolean isFullerThan(RemoteHolder other) {
+        return getUsedMemoryBytes() > other.getUsedMemoryBytes()
+                && getFillRatio() > other.getFillRatio() + FILL_RATIO_TOLERANCE;
+    }
+
+    private long getUsedMemoryBytes() {
+        return load.lendLimitBytes() - getFreeMemoryBytes(true);
+    }
+
+    private double getFillRatio() {
+        return (double) getUsedMemoryBytes() / Math.max(1, load.lendLimitBytes());
     }
 
     long getFreeDiskBytes() {

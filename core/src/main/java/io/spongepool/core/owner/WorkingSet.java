@@ -25,6 +25,17 @@ final class WorkingSet {
     /** A candidate with this much free memory is exempt from that limit. */
     private static final long AMPLE_CHUNK_COUNT = 128;
 
+    /**
+     * A member of whose lend limit this owner uses one part in this many gives way to a node with that much more free
+     * memory. Only large spills get there, so the handshakes are amortized. See journal/holder-choice.md.
+     */
+    private static final int HOLDER_SHARE_DIVISOR = 16;
+
+    private static final int MAX_REBALANCES_PER_SAMPLE = 8;
+
+    /** Below {@link #MAX_HOLDER_FACTOR}, so that full members can still be replaced. */
+    private static final int MAX_REBALANCE_HOLDER_FACTOR = 2;
+
     private static final long START_UP_NANOS = 20 * Durations.SECOND;
     private static final long ACTIVE_NANOS = Durations.SECOND;
     private static final long ROTATION_INTERVAL_NANOS = 10 * Durations.SECOND;
@@ -118,6 +129,7 @@ final class WorkingSet {
         long maxHintAgeNanos = 2 * context.settings.getReportInterval().toNanos();
         int holderCount = holders.getHolders().size();
         int replacementCount = 0;
+        int rebalanceCount = 0;
         for (Member member : sample) {
             boolean known = holders.contains(member.node());
             if (!known && holderCount >= maxHolderCount) {
@@ -135,6 +147,12 @@ final class WorkingSet {
                     && (tryAddHolder(holder) || rotateIn(holder))) {
                 holderCount += known ? 0 : 1;
                 replacementCount += limited ? 1 : 0;
+            } else if (!nearlyFull
+                    && rebalanceCount < MAX_REBALANCES_PER_SAMPLE
+                    && (known || holderCount < MAX_REBALANCE_HOLDER_FACTOR * members.size())
+                    && tryRebalanceTo(holder)) {
+                holderCount += known ? 0 : 1;
+                rebalanceCount++;
             }
         }
     }
@@ -196,12 +214,47 @@ final class WorkingSet {
 
         int index = context.environment.random().nextInt(members.size());
         RemoteHolder member = members.get(index);
-        if (getOffer(candidate).compareTo(getOffer(member)) < 0 || (!isActive() && !member.copies.isEmpty())) {
+        if (!canReplace(member, candidate) || (!isActive() && !member.copies.isEmpty())) {
             return false;
         }
         lastRotationNanos = context.getRunningNanos();
         replaceMember(index, candidate);
         return true;
+    }
+
+    /** Replaces the fullest member that has its share of this owner's chunks, and returns whether there was one. */
+    private boolean tryRebalanceTo(RemoteHolder candidate) {
+        if (candidate.inWorkingSet || !isActive()) {
+            return false;
+        }
+        int fullestIndex = -1;
+        long minFreeBytes = Long.MAX_VALUE;
+        for (int index = 0; index < members.size(); index++) {
+            RemoteHolder member = members.get(index);
+            long shareBytes = member.load.lendLimitBytes() / HOLDER_SHARE_DIVISOR;
+            long freeBytes = member.getFreeMemoryBytes(true);
+            if (freeBytes < minFreeBytes
+                    && (long) member.copies.size() * context.settings.getChunkBytes() >= shareBytes
+                    && candidate.getFreeMemoryBytes(true) - freeBytes > shareBytes
+                    && canReplace(member, candidate)) {
+                fullestIndex = index;
+                minFreeBytes = freeBytes;
+            }
+        }
+        if (fullestIndex >= 0) {
+            replaceMember(fullestIndex, candidate);
+        }
+        return candidate.inWorkingSet;
+    }
+
+    /** Chunks go to this rack first, so each of its members that the set loses adds load to the others. */
+    private boolean canReplace(RemoteHolder member, RemoteHolder candidate) {
+        int order = getOffer(candidate).compareTo(getOffer(member));
+        String rack = context.self.rack();
+        return order > 0
+                || (order == 0
+                        && (candidate.node.rack().equals(rack)
+                                || !member.node.rack().equals(rack)));
     }
 
     private void replaceMember(int index, RemoteHolder candidate) {

@@ -1,0 +1,40 @@
+package io.spongepool.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Skewed spills in racks that are larger than a working set of 48 holders. */
+class LenderBalanceTest {
+    private static final String IMBALANCE = "busiest lender over the mean";
+    private static final String CROSS_RACK_SHARE = "share of puts to other racks";
+    private static final String MAX_PEER_COUNT = "most peers of a node";
+
+    @Test
+    void spreadsLargeSpillBeyondWorkingSetWithinRack() {
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenario.createSkewed(200, 1), 1);
+
+        assertThat(figures.get(IMBALANCE)).isLessThan(199.0 / 48);
+        assertThat(figures.get(CROSS_RACK_SHARE)).isZero();
+        assertThat(figures.get(MAX_PEER_COUNT)).isBetween(80.0, 2 * 48.0 + 8);
+    }
+
+    @Test
+    void keepsSimultaneousSpillsWithinRacks() {
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenario.createSkewed(200, 40), 1);
+
+        assertThat(figures.get(IMBALANCE)).isLessThan(1.5);
+        assertThat(figures.get(CROSS_RACK_SHARE)).isLessThan(0.02);
+    }
+
+    @Test
+    @Tag("long")
+    void balancesLendersAmongThousandNodes() {
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenario.createSkewed(1000, 300), 1);
+
+        assertThat(figures.get(IMBALANCE)).isLessThan(1.5);
+        assertThat(figures.get(MAX_PEER_COUNT)).isLessThan(4 * 48);
+    }
+}
