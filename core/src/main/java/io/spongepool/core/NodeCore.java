@@ -59,7 +59,7 @@ public final class NodeCore {
         // Persists the new epoch, and drops the addresses that were not restored before they are reused.
         compactLog();
         owner.start();
-        context.schedule(0, this::onTick);
+        context.ticker.start(this::onTick);
     }
 
     public SpillService getSpillService() {
@@ -74,14 +74,13 @@ public final class NodeCore {
         return peerListener;
     }
 
-    private void onTick() {
-        context.onTick();
+    private boolean onTick() {
         requests.onTick();
         owner.onTick();
         holder.onTick();
         tracker.onTick();
         membership.onTick();
-        context.schedule(NodeContext.TICK_NANOS, this::onTick);
+        return owner.hasSessions() || holder.hasLeases();
     }
 
     private void compactLog() {

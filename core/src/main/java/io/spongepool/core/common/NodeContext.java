@@ -8,25 +8,23 @@ import io.spongepool.core.port.Environment;
 
 /** What all state machines of one node share: identity, settings, ports, clocks and the metadata log. */
 public final class NodeContext {
-    /** The interval at which each state machine's {@code onTick} runs. */
+    /** The interval at which each state machine's {@code onTick} runs, unless the node is idle. */
     public static final long TICK_NANOS = 100 * Durations.MILLISECOND;
-
-    private static final long MAX_TICK_GAP_NANOS = Durations.SECOND;
 
     public final NodeInfo self;
     public final CoreSettings settings;
     public final Environment environment;
     public final Metrics metrics = new Metrics();
+    public final Ticker ticker;
     private final Trigger compaction;
-    private long lastTickNanos;
-    private long runningNanos;
 
     public NodeContext(NodeInfo self, CoreSettings settings, Environment environment, Runnable compactLog) {
         this.self = self;
         this.settings = settings;
         this.environment = environment;
         this.compaction = new Trigger(environment.scheduler(), compactLog);
-        this.lastTickNanos = environment.scheduler().getNanos();
+        this.ticker =
+                new Ticker(environment.scheduler(), settings.getReportInterval().toNanos());
     }
 
     public long getNanos() {
@@ -38,13 +36,7 @@ public final class NodeContext {
      * clock, so that a node that resumes gives its peers time to answer.
      */
     public long getRunningNanos() {
-        return runningNanos;
-    }
-
-    public void onTick() {
-        long now = getNanos();
-        runningNanos += Math.min(now - lastTickNanos, MAX_TICK_GAP_NANOS);
-        lastTickNanos = now;
+        return ticker.getRunningNanos();
     }
 
     public void schedule(long delayNanos, Runnable task) {
@@ -56,6 +48,7 @@ public final class NodeContext {
     }
 
     public void appendRecord(LogRecord record) {
+        ticker.markActive();
         environment.metadataLog().append(record);
         if (environment.metadataLog().needsCompaction()) {
             compaction.request();

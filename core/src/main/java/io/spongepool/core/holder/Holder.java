@@ -43,6 +43,10 @@ public final class Holder {
         return admission.getLoad();
     }
 
+    public boolean hasLeases() {
+        return !leases.getLeases().isEmpty();
+    }
+
     public long getHeldDiskBytes() {
         return store.diskBytes.get();
     }

@@ -42,6 +42,7 @@ final class LeaseTable {
     }
 
     Lease renewLease(NodeInfo owner, long ownerId, int leaseMillis) {
+        context.ticker.markActive();
         Lease lease = leases.computeIfAbsent(ownerId, Lease::new);
         lease.owner = owner;
         lease.expiryNanos = context.getRunningNanos() + leaseMillis * Durations.MILLISECOND;

@@ -131,6 +131,10 @@ public final class Owner {
                 .toList();
     }
 
+    public boolean hasSessions() {
+        return !sessions.getSessions().isEmpty();
+    }
+
     public TierBytes getPlacedBytes() {
         return ledger.getPlacedBytes();
     }
