@@ -33,8 +33,29 @@ stage_installation() {
   for module in protocol client hadoop spark pig; do
     copy_adapter "$destination" "$module"
   done
+  [[ ! -f $class_list ]] || install --mode=644 "$class_list" "$destination/lib"
   cp -r bin docs ./*.md dist/src/monitoring dist/src/deb/spongepool.service "$destination"
 }
+
+# Records the classes that a node loads at start-up, for 'spongepool archive-classes'.
+record_class_list() {
+  local directory exit_code=0
+  directory=$(mktemp --directory)
+  SPONGEPOOL_JAVA_OPTS=-XX:DumpLoadedClassList=classlist env --chdir="$directory" \
+    "$PWD/bin/spongepool" cluster start --dir pool --nodes 1 --memory 16m --disk 16m >/dev/null &&
+    bin/spongepool cluster stop --dir "$directory/pool" >/dev/null &&
+    cp "$directory/pool/node-0/classlist" "$class_list" || exit_code=$?
+  rm -rf "$directory"
+  return $exit_code
+}
+
+export SPONGEPOOL_BUILD=never
+class_list=node/target/node.classlist
+if record_class_list; then
+  bin/spongepool archive-classes
+else
+  echo "stage.sh: a node cannot run on this machine, so the packages have no current class list" >&2
+fi
 
 stage_installation dist/target/deb node cli client
 stage_installation "dist/target/spongepool-$version" node cli client demo bench

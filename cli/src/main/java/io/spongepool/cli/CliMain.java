@@ -28,11 +28,12 @@ import picocli.CommandLine.Option;
             DrainCommand.class,
             CredentialsCommand.class,
             CliMain.ClassPathCommand.class,
+            CliMain.ArchiveClassesCommand.class,
             CliMain.BenchCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class CliMain {
-    // The script runs these four itself. They are declared for the usage text and for errors in their arguments.
+    // The script runs these five itself. They are declared for the usage text and for errors in their arguments.
 
     @Command(
             name = "demo",
@@ -44,6 +45,9 @@ public final class CliMain {
 
     @Command(name = "classpath", description = "Print the client's class path.")
     static final class ClassPathCommand {}
+
+    @Command(name = "archive-classes", description = "Write a class data archive, with which a node starts faster.")
+    static final class ArchiveClassesCommand {}
 
     @Command(name = "node", description = "Run one node in the foreground. SIGTERM stops it gracefully.")
     static final class NodeCommand {
