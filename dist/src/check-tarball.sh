@@ -6,6 +6,6 @@ trap 'rm -rf "$directory"' EXIT
 tar --extract --file "$(dirname "$0")"/../target/spongepool-*.tar.gz --directory "$directory" --strip-components=1
 cd "$directory"
 bin/spongepool archive-classes
-loaded_classes=$(SPONGEPOOL_JAVA_OPTS='--dry-run -Xlog:class+load' bin/spongepool node)
-grep 'NodeMain source: shared objects file' <<<"$loaded_classes"
+archive_log=$(SPONGEPOOL_JAVA_OPTS='--dry-run -Xshare:on -Xlog:cds' bin/spongepool node)
+grep 'lib/node-[0-9]*\.jsa' <<<"$archive_log"
 timeout 900 bin/spongepool demo
