@@ -14,7 +14,6 @@
     <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
     <!-- The oldest supported version: the jar also runs on later ones. -->
     <hadoop.version>3.4.3</hadoop.version>
-    <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
     <!-- Test classes run concurrently where there are ten cores for each. -->
     <forkCount>0.1C</forkCount>
   </properties>
@@ -126,6 +125,21 @@
             </configuration>
           </execution>
         </executions>
+      </plugin>
+      <!-- The tests run after packaging, on that jar. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <phase>integration-test</phase>
+          </execution>
+        </executions>
+        <configuration>
+          <systemPropertyVariables>
+            <adapter.jar>${project.build.directory}/${project.build.finalName}-all.jar</adapter.jar>
+          </systemPropertyVariables>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -26,6 +26,27 @@ Copying those classes would fork Hadoop's handling of codecs, encryption and com
 - The shuffle plugin is not closed when a reducer throws, which matters where the JVM lives on (local and uber jobs).
   The session ends when the task's thread terminates or starts another reducer.
 
+## Assumptions checked against the source
+
+Read in 3.4.3. In 3.5.0, `MapTask`, `Merger`, `IFile`, `Shuffle`, `MergeManagerImpl` and `OnDiskMapOutput` differ only in
+the spill thread's superclass. Two assumptions were wrong, and a test showed a successful job with wrong output for each.
+
+| Assumption | Finding |
+|---|---|
+| An `IOException` from a read fails the attempt | **Wrong.** Reducers read inside job code, which may catch `Exception` to skip bad records. One committed after 8,840 of 250,645 records. Throwing `IOError` did not help, because `IFile.Reader` wraps any `Throwable` in an `IOException`. The failure is now recorded and thrown again before the commit |
+| The merge can use a copy of the job's configuration | **Wrong.** `mergeParts` creates a new comparator from it, which missed properties that `Mapper.setup` had set, while the sort's comparator saw them. The comparator now comes from the original |
+| Run names are unique without a local directory in them | Holds. A map's output is committed once, in memory or as a run, so `map_N.out.merged` has one writer |
+| A codec cannot turn a read failure into the end of a run | Holds. `BlockDecompressorStream` catches only `EOFException` |
+| Only `MROutputFiles`, `Merger`, `MergeManagerImpl` and `BackupStore` allocate local files | Holds. `BackupStore` stays on disk |
+| Every container start and stop reaches the auxiliary service | Holds. The start comes before localization, so a slow download can outlast the 30 s reservation. The headroom still applies then |
+| A task's `CONTAINER_ID` equals the id that the service gets | Holds. A process that leaves its container's process group loses its session, and another container keeps its own |
+
+## `-libjars` without HDFS
+
+Tasks did not find the plugins unless `mapreduce.client.libjars.wildcard` was false. `JobResourceUploader` does not copy a
+jar that is on the staging directory's file system, yet localizes only `libjars/*` in that directory. A URI fragment
+disables the wildcard, so the manual gives the jar one. TeraSort runs that way with and without HDFS.
+
 ## A benchmark that was unfair
 
 The first `hadoop` scenario kept map output on an unlimited disk. The RAM-disk run has no memory limit and could keep that

@@ -5,6 +5,7 @@ import io.spongepool.client.SpillSession;
 import io.spongepool.client.SpillStatistics;
 import io.spongepool.protocol.Tier;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
@@ -23,6 +24,7 @@ final class AttemptSession {
     private final Reporter reporter;
     private boolean openAttempted;
     private @Nullable SpillSession session;
+    private @Nullable IOException readFailure;
 
     AttemptSession(TaskAttemptID attemptId, Configuration configuration, Reporter reporter) {
         this.attemptId = attemptId;
@@ -59,6 +61,20 @@ final class AttemptSession {
             throw new IOException("The Spongepool session of " + attemptId + " is closed");
         }
         return session.createFile();
+    }
+
+    synchronized IOException recordReadFailure(IOException failure) {
+        if (readFailure == null) {
+            readFailure = failure;
+        }
+        return failure;
+    }
+
+    /** Call this before the attempt commits: reducers and combiners read runs, and may have ignored the exception. */
+    synchronized void checkReadFailure() {
+        if (readFailure != null) {
+            throw new UncheckedIOException(readFailure);
+        }
     }
 
     synchronized void updateCounters() {

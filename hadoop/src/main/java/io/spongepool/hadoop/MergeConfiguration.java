@@ -5,6 +5,7 @@ import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.hadoop.io.RawComparator;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 
@@ -13,11 +14,13 @@ import org.apache.hadoop.mapreduce.MRJobConfig;
  * call sites that look one up by configuration, so attempts that share a JVM need no global registry.
  */
 final class MergeConfiguration extends JobConf {
+    private final JobConf job;
     private final SpillFileSystem fileSystem;
     private final int mergeFactor;
 
     MergeConfiguration(JobConf job, SpillFileSystem fileSystem) {
         super(job);
+        this.job = job;
         this.fileSystem = fileSystem;
         setClass("fs.file.impl", AttemptFileSystem.class, FileSystem.class);
         setBoolean("fs.file.impl.disable.cache", true);
@@ -36,6 +39,12 @@ final class MergeConfiguration extends JobConf {
         return name.equals(MRJobConfig.IO_SORT_FACTOR) && isRedirected()
                 ? mergeFactor
                 : super.getInt(name, defaultValue);
+    }
+
+    /** The merge must order keys as the sort did, whose comparator sees what the mapper sets after this copy is made. */
+    @Override
+    public RawComparator<?> getOutputKeyComparator() {
+        return job.getOutputKeyComparator();
     }
 
     /** What {@link FileSystem#getLocal} instantiates. For a combiner's copy of the configuration it is stock. */

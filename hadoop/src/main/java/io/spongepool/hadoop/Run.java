@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Run {
     private final String name;
     private final SpillFile file;
+    private final AttemptSession session;
     private @Nullable IOException writeFailure;
     private boolean sealed;
 
@@ -20,9 +21,10 @@ final class Run {
      */
     private @Nullable RunReader idleReader;
 
-    Run(String name, SpillFile file) {
+    Run(String name, SpillFile file, AttemptSession session) {
         this.name = name;
         this.file = file;
+        this.session = session;
     }
 
     OutputStream openOutput() throws IOException {
@@ -31,7 +33,7 @@ final class Run {
 
     synchronized FSInputStream openInput() throws IOException {
         checkSealed();
-        RunReader reader = idleReader == null ? new RunReader(name, file) : idleReader;
+        RunReader reader = idleReader == null ? new RunReader(name, file, session) : idleReader;
         idleReader = null;
         reader.seek(0);
         return new RunInputStream(this, reader);

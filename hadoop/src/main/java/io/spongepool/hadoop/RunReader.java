@@ -10,6 +10,7 @@ final class RunReader {
     static final int BUFFER_BYTES = 64 * 1024;
 
     private final String name;
+    private final AttemptSession session;
     private final SpillInputStream input;
     private final long fileLength;
     private final byte[] buffer;
@@ -17,8 +18,9 @@ final class RunReader {
     private long bufferEnd;
     private long position;
 
-    RunReader(String name, SpillFile file) throws IOException {
+    RunReader(String name, SpillFile file, AttemptSession session) throws IOException {
         this.name = name;
+        this.session = session;
         this.fileLength = file.length();
         this.buffer = new byte[(int) Math.min(BUFFER_BYTES, fileLength)];
         this.input = file.openInputStream();
@@ -73,10 +75,10 @@ final class RunReader {
                 throw new EOFException("The file is shorter than " + fileLength + " bytes");
             }
         } catch (IOException e) {
-            throw new IOException(
+            throw session.recordReadFailure(new IOException(
                     "Cannot read spill " + name + " from Spongepool at offset " + bufferStart
                             + ", so this attempt fails and a new one must recompute it: " + e,
-                    e);
+                    e));
         }
         bufferEnd += count;
         return true;

@@ -40,6 +40,9 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
                 paths.startFlush();
             }
             super.flush();
+            if (session != null) {
+                session.checkReadFailure();
+            }
         } finally {
             // Hadoop does not call close() after a failed flush().
             close();

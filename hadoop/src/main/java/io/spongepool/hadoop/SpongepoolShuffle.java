@@ -60,5 +60,8 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
             reaper.closeSession();
         }
         super.close();
+        if (session != null) {
+            session.checkReadFailure();
+        }
     }
 }

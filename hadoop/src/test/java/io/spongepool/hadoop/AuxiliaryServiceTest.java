@@ -10,6 +10,7 @@ import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Calls the service as a NodeManager does, with containers that a real one could not run. */
+/** The service in a NodeManager process, which offers far more memory than the machine has. */
 class AuxiliaryServiceTest {
     private static final ContainerId CONTAINER = ContainerId.fromString("container_e07_1700000000000_0001_01_000002");
     private static final Resource SMALL = Resource.newInstance(1, 1);
@@ -35,50 +36,66 @@ class AuxiliaryServiceTest {
     @AutoClose
     private static LocalCluster cluster;
 
+    @AutoClose
+    private static YarnCluster yarn;
+
+    /** The node on the NodeManager's machine. */
+    private static LocalNode worker;
+
+    @TempDir
+    Path directory;
+
     @BeforeAll
-    static void startCluster(@TempDir Path directory) throws IOException {
-        cluster = Fixtures.configureCluster(directory).start();
+    static void startClusters(@TempDir Path sharedDirectory) throws Exception {
+        Fixtures.assumeUserNamespaces();
+        cluster = Fixtures.configureCluster(sharedDirectory).start();
+        worker = cluster.getNode(1);
+        yarn = new YarnCluster(sharedDirectory.resolve("yarn"));
+        yarn.startDaemons(
+                List.of(worker.getSocket()),
+                "-Dyarn.nodemanager.resource.memory-mb=" + 4 * LARGER_THAN_MACHINE.getMemorySize(),
+                "-Dyarn.nodemanager.pmem-check-enabled=false");
     }
 
     @Test
-    void reclaimsLentMemoryForNewContainer() throws IOException {
-        LocalNode lender = cluster.getNode(1);
+    void reclaimsLentMemoryOnlyForContainerThatNeedsIt() throws Exception {
         byte[] data = new byte[48 << 20];
         new SplittableRandom(1).nextBytes(data);
-        try (SpillSession session = SpillSession.open(cluster.getNode(0).getSocket(), "borrower");
-                AuxiliaryService service = startService(lender)) {
+        try (SpillSession session = SpillSession.open(cluster.getNode(0).getSocket(), "borrower")) {
             SpillFile file = session.createFile();
             try (OutputStream output = file.openOutputStream()) {
                 output.write(data);
             }
-            assertThat(lender.getMetric("LENT_BYTES")).isPositive();
+            Path smallContainerMarker = startContainer(SMALL, "true");
+            assertThat(worker.getMetric("LENT_BYTES")).isPositive();
+            Files.delete(smallContainerMarker);
 
-            service.initializeContainer(new ContainerInitializationContext("user", CONTAINER, LARGER_THAN_MACHINE));
-            await().atMost(Duration.ofSeconds(30)).until(() -> lender.getMetric("LENT_RESIDENT_BYTES") == 0);
+            Path largeContainerMarker = startContainer(LARGER_THAN_MACHINE, "true");
+            await().atMost(Duration.ofSeconds(30)).until(() -> worker.getMetric("LENT_RESIDENT_BYTES") == 0);
             assertThat(Arrays.mismatch(file.openInputStream().readAllBytes(), data))
                     .isEqualTo(-1);
 
-            service.stopContainer(new ContainerTerminationContext("user", CONTAINER, LARGER_THAN_MACHINE));
-            await().atMost(Duration.ofSeconds(20)).until(() -> lender.getMetric("POOL_LIMIT_BYTES") > 0);
+            // The timeout is shorter than the 30 seconds after which a reservation expires.
+            Files.delete(largeContainerMarker);
+            await().atMost(Duration.ofSeconds(20)).until(() -> worker.getMetric("POOL_LIMIT_BYTES") > 0);
         }
     }
 
     @Test
-    void endsSessionOfProcessThatOutlivesItsContainer(@TempDir Path directory) throws Exception {
-        LocalNode owner = cluster.getNode(2);
-        try (AuxiliaryService service = startService(owner);
-                HadoopProcess task = new HadoopProcess(
-                        List.of("env", "CONTAINER_ID=" + CONTAINER),
-                        HadoopProcess.TEST_CLASS_PATH,
-                        IdleTask.class.getName(),
-                        List.of(owner.getSocket().toString()),
-                        directory.resolve("task.log"))) {
-            task.waitUntil(() -> owner.getMetric("SESSIONS") == 1);
+    void endsSessionOfProcessThatOutlivesItsContainer() throws Exception {
+        Path stoppedPidFile = directory.resolve("stopped.pid");
+        Path stoppedContainerMarker = startIdleTask(stoppedPidFile);
+        startIdleTask(directory.resolve("running.pid"));
+        assertThat(worker.getMetric("SESSIONS")).isEqualTo(2);
 
-            service.stopContainer(new ContainerTerminationContext("user", CONTAINER, SMALL));
+        Files.delete(stoppedContainerMarker);
 
-            task.waitUntil(() -> owner.getMetric("SESSIONS") == 0);
-        }
+        await().atMost(HadoopProcess.TIMEOUT).until(() -> worker.getMetric("SESSIONS") < 2);
+        assertThat(worker.getStatusJson()).contains("running.pid").doesNotContain("stopped.pid");
+        assertThat(ProcessHandle.of(Long.parseLong(Files.readString(stoppedPidFile)))
+                        .flatMap(process -> process.info().command()))
+                .as("executable of the stopped container's process, which a zombie lacks")
+                .isPresent();
     }
 
     @Test
@@ -106,11 +123,37 @@ class AuxiliaryServiceTest {
         return service;
     }
 
-    /** Holds a session until its standard input ends. */
+    /** Runs {@code command} in a new container, which exits when the returned file is deleted. */
+    private Path startContainer(Resource resource, String command) throws Exception {
+        Path marker = Files.createTempDirectory(directory, "container").resolve("running");
+        Path script = Files.writeString(
+                marker.resolveSibling("container.sh"),
+                "%s & touch '%s'; while [ -e '%s' ]; do sleep 0.1; done".formatted(command, marker, marker));
+        yarn.runTool(ContainerSubmitter.class, Long.toString(resource.getMemorySize()), "sh '" + script + "'");
+        await().atMost(HadoopProcess.TIMEOUT).until(() -> Files.exists(marker));
+        return marker;
+    }
+
+    /** The task leaves the container's process group, so the NodeManager does not kill it. */
+    private Path startIdleTask(Path pidFile) throws Exception {
+        Path marker = startContainer(
+                SMALL,
+                "setsid \"$JAVA_HOME/bin/java\" %s '%s' '%s' '%s' >/dev/null 2>&1"
+                        .formatted(HadoopProcess.JVM_OPTIONS, IdleTask.class.getName(), worker.getSocket(), pidFile));
+        await().atMost(HadoopProcess.TIMEOUT).until(() -> pidFile.toFile().length() > 0);
+        return marker;
+    }
+
+    /** Holds a session until its pid file is deleted. Arguments: {@code SOCKET PID_FILE}. */
     static final class IdleTask {
-        public static void main(String[] arguments) throws IOException {
-            try (SpillSession unused = SpillSession.open(Path.of(arguments[0]), "idle")) {
-                System.in.readAllBytes();
+        public static void main(String[] arguments) throws IOException, InterruptedException {
+            Path pidFile = Path.of(arguments[1]);
+            try (SpillSession unused = SpillSession.open(
+                    Path.of(arguments[0]), pidFile.getFileName().toString())) {
+                Files.writeString(pidFile, Long.toString(ProcessHandle.current().pid()));
+                while (Files.exists(pidFile)) {
+                    Thread.sleep(100);
+                }
             }
         }
     }

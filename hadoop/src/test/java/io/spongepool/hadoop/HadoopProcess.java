@@ -14,11 +14,21 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A Hadoop job client or daemon in its own JVM. */
 final class HadoopProcess implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(5);
-    static final String TEST_CLASS_PATH = System.getProperty("java.class.path");
+    static final String ADAPTER_JAR = System.getProperty("adapter.jar");
+
+    /** Libraries and test classes, without the main classes of any Spongepool module. */
+    static final String STOCK_CLASS_PATH = Stream.of(
+                    System.getProperty("java.class.path").split(":"))
+            .filter(entry -> !entry.matches(".*/(classes|spongepool-[^/]*(?<!-tests)\\.jar)"))
+            .collect(Collectors.joining(":"));
+
+    static final String TEST_CLASS_PATH = STOCK_CLASS_PATH + ":" + ADAPTER_JAR;
     static final String JVM_OPTIONS =
             "-Xmx400m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData --add-opens=java.base/java.lang=ALL-UNNAMED";
 

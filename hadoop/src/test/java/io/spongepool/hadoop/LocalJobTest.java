@@ -7,24 +7,29 @@ import static io.spongepool.hadoop.SpongepoolCounter.BLOCKED_MILLIS;
 import static io.spongepool.hadoop.SpongepoolCounter.FALLBACK_TASKS;
 import static io.spongepool.hadoop.SpongepoolCounter.REMOTE_MEMORY_BYTES;
 import static io.spongepool.hadoop.SpongepoolCounter.SPILLED_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.hadoop.mapreduce.TaskType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Jobs on Hadoop's local runner, each in its own JVM, against real node processes. */
@@ -43,7 +48,8 @@ class LocalJobTest {
     private final List<HadoopProcess> jobs = new ArrayList<>();
     private Corpus corpus = sharedCorpus;
     private Path socket = sharedCluster.getNode(0).getSocket();
-    private HadoopVersion version = HadoopVersion.BUILD_VERSION;
+    private String classPath = HadoopProcess.TEST_CLASS_PATH;
+    private Class<?> mainClass = WordCountJob.class;
     private List<String> commandPrefix = List.of();
 
     enum HadoopVersion {
@@ -83,7 +89,7 @@ class LocalJobTest {
     @ParameterizedTest
     @EnumSource
     void matchesStockOutputWithoutSpillingToDisk(HadoopVersion testedVersion) throws Exception {
-        version = testedVersion;
+        classPath = testedVersion.getClassPath();
         HadoopProcess stock = runJob();
         Path stockOutput = getOutputDirectory().resolve("part-r-00000");
         HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN);
@@ -102,7 +108,7 @@ class LocalJobTest {
     @ParameterizedTest
     @EnumSource
     void honorsCompressionEncryptionAndCombinerInMultiPassMerges(HadoopVersion testedVersion) throws Exception {
-        version = testedVersion;
+        classPath = testedVersion.getClassPath();
         HadoopProcess job = runJob(
                 REDUCE_PLUGIN,
                 MAP_PLUGIN,
@@ -117,6 +123,29 @@ class LocalJobTest {
 
         assertThat(job.readLog()).contains("compressor [.snappy]", "intermediate segments");
         assertThat(job.getCounter(SPILLED_BYTES)).isGreaterThan(2 * job.getCounter(MAP_OUTPUT_BYTES));
+    }
+
+    @Test
+    void runsOldApiJobWithReduceSideCombiner() throws Exception {
+        mainClass = OldApiWordCountJob.class;
+        corpus = Corpus.generateSkewed(directory.resolve("input"), 1500, 1500, 1500, 1500, 1500, 3000);
+        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN);
+
+        assertThat(job.readLog()).contains("in-memory complete. Local file is /dev/null/spongepool/");
+        assertThat(getDiskSpillBytes(job)).isLessThan(2 * MIB);
+    }
+
+    @Test
+    void mergesWithTheComparatorConfigurationOfTheSort() throws Exception {
+        corpus = Corpus.generateSkewed(directory.resolve("input"), 3000);
+        HadoopProcess job = runJob(
+                MAP_PLUGIN,
+                "-Dmapreduce.job.output.key.comparator.class="
+                        + WordCountJob.MapperConfiguredComparator.class.getName());
+
+        assertThat(job.getCounter(SPILLED_BYTES)).isPositive();
+        assertThat(Files.readAllLines(getOutputDirectory().resolve("part-r-00000")))
+                .isSortedAccordingTo(Comparator.reverseOrder());
     }
 
     @Test
@@ -160,6 +189,25 @@ class LocalJobTest {
         assertThat(job.readLog()).contains("spills to local disk because Spongepool is unavailable", "absent.sock");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "Merger, lDirAlloc, 2",
+        "MapTask$MapOutputBuffer, job, 1",
+        "MapTask$MapOutputBuffer, rfs, 1",
+        "MapTask$MapOutputBuffer, mapOutputFile, 1"
+    })
+    void fallsBackToLocalDiskWhenHadoopLacksField(String className, String fieldName, int expectedFallbackCount)
+            throws Exception {
+        renameField("org/apache/hadoop/mapred/" + className + ".class", fieldName);
+        corpus = Corpus.generateSkewed(directory.resolve("input"), 4000);
+        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN, "-Dmapreduce.task.io.sort.factor=2");
+
+        assertThat(job.readLog()).contains("NoSuchFieldException: " + fieldName, "intermediate segments");
+        assertThat(job.getCounter(FALLBACK_TASKS)).isEqualTo(expectedFallbackCount);
+        assertThat(job.getCounter(SPILLED_BYTES))
+                .isEqualTo(expectedFallbackCount == 2 ? 0 : job.getCounter(MAP_OUTPUT_BYTES));
+    }
+
     @Test
     void spillsWhenTheLocalDiskIsFull() throws Exception {
         Fixtures.assumeUserNamespaces();
@@ -185,9 +233,9 @@ class LocalJobTest {
 
     @Test
     void freesRunsOfFailedReducerWhileItsJvmLives() throws Exception {
-        ReducerBarrier barrier = new ReducerBarrier(directory);
+        TaskBarrier barrier = new TaskBarrier(directory, TaskType.REDUCE);
         HadoopProcess job = startJob(REDUCE_PLUGIN, barrier.getJobOption(), "-D" + WordCountJob.KEEP_ALIVE + "=true");
-        ReducerBarrier.Attempt attempt = barrier.waitForAttempt(job, 0);
+        TaskBarrier.Attempt attempt = barrier.waitForAttempt(job, 0);
         assertThat(Fixtures.sumMetric(sharedCluster, "HELD_CHUNKS")).isPositive();
 
         barrier.failAttempt(0);
@@ -200,7 +248,7 @@ class LocalJobTest {
     void survivesKilledLenderAndRestartedOwner() throws Exception {
         try (LocalCluster cluster = Fixtures.configureCluster(directory).start()) {
             socket = cluster.getNode(0).getSocket();
-            ReducerBarrier barrier = new ReducerBarrier(directory);
+            TaskBarrier barrier = new TaskBarrier(directory, TaskType.REDUCE);
             HadoopProcess job = startJob(REDUCE_PLUGIN, barrier.getJobOption());
             barrier.waitForAttempt(job, 0);
             assertThat(cluster.getNode(1).getMetric("LENT_BYTES")).isPositive();
@@ -217,12 +265,13 @@ class LocalJobTest {
     }
 
     @Test
-    void failsAttemptWhenDataIsLost() throws Exception {
+    void failsAttemptWhenDataIsLostEvenIfReducerIgnoresExceptions() throws Exception {
         try (LocalCluster cluster =
                 Fixtures.configureCluster(directory).nodeCount(3).start()) {
             socket = cluster.getNode(0).getSocket();
-            ReducerBarrier barrier = new ReducerBarrier(directory);
-            HadoopProcess job = startJob(REDUCE_PLUGIN, barrier.getJobOption());
+            TaskBarrier barrier = new TaskBarrier(directory, TaskType.REDUCE);
+            HadoopProcess job =
+                    startJob(REDUCE_PLUGIN, barrier.getJobOption(), "-D" + WordCountJob.IGNORE_EXCEPTIONS + "=true");
             barrier.waitForAttempt(job, 0);
 
             Fixtures.eraseLentMemory(cluster.getNodes().subList(1, 3));
@@ -264,7 +313,7 @@ class LocalJobTest {
     private boolean isPlaintextStored(boolean encrypted) throws Exception {
         LocalNode owner = sharedCluster.getNode(1);
         socket = owner.getSocket();
-        ReducerBarrier barrier = new ReducerBarrier(Files.createTempDirectory(directory, "barrier"));
+        TaskBarrier barrier = new TaskBarrier(Files.createTempDirectory(directory, "barrier"), TaskType.REDUCE);
         HadoopProcess job = startJob(
                 MAP_PLUGIN,
                 REDUCE_PLUGIN,
@@ -280,6 +329,21 @@ class LocalJobTest {
         corpus.verifyOutput(getOutputDirectory());
         assertThat(job.getCounter(SPILLED_BYTES)).isGreaterThan(4 * MIB);
         return exitCode == 0;
+    }
+
+    /** Prepends to the class path a copy of a Hadoop class in which a private field has another name. */
+    private void renameField(String classResource, String fieldName) throws IOException {
+        Path patchDirectory = directory.resolve("patch");
+        Path classFile = patchDirectory.resolve(classResource);
+        Files.createDirectories(classFile.getParent());
+        // A name in the constant pool has a tag of 1 and a two-byte length.
+        String header = "\1\0" + (char) fieldName.length();
+        try (InputStream input = ClassLoader.getSystemResourceAsStream(classResource)) {
+            String content = new String(input.readAllBytes(), ISO_8859_1);
+            Files.writeString(
+                    classFile, content.replace(header + fieldName, header + "_" + fieldName.substring(1)), ISO_8859_1);
+        }
+        classPath = patchDirectory + ":" + classPath;
     }
 
     private HadoopProcess runJob(String... options) throws Exception {
@@ -302,8 +366,8 @@ class LocalJobTest {
         arguments.add(directory.resolve("output-" + jobs.size()).toString());
         HadoopProcess job = new HadoopProcess(
                 commandPrefix,
-                version.getClassPath(),
-                WordCountJob.class.getName(),
+                classPath,
+                mainClass.getName(),
                 arguments,
                 directory.resolve("job-" + jobs.size() + ".log"));
         jobs.add(job);

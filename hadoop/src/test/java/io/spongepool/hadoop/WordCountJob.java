@@ -7,7 +7,11 @@ import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.IntWritable;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.io.WritableComparator;
 import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.Reducer;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.TaskAttemptID;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.map.TokenCounterMapper;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
@@ -17,8 +21,14 @@ import org.apache.hadoop.util.ToolRunner;
 
 /** The job that tests run as a separate process. Arguments: {@code [-Dproperty=value]... INPUT OUTPUT}. */
 public final class WordCountJob extends Configured implements Tool {
-    /** If set, each attempt of reducer 0 waits at a barrier in this directory, with all of its runs written. */
-    static final String BARRIER_DIRECTORY = "test.barrier.directory";
+    /** Followed by a task type, names the directory of a {@link TaskBarrier}. */
+    static final String BARRIER_PREFIX = "test.barrier.";
+
+    /** If true, a reducer that gets an exception ends as if it had succeeded. */
+    static final String IGNORE_EXCEPTIONS = "test.ignore-exceptions";
+
+    /** Each mapper sets this property in its task's configuration. */
+    private static final String MAPPER_STARTED = "test.mapper-started";
 
     /** If true, the driver's JVM outlives the job until its standard input ends. */
     static final String KEEP_ALIVE = "test.keep-alive";
@@ -30,7 +40,7 @@ public final class WordCountJob extends Configured implements Tool {
     @Override
     public int run(String[] arguments) throws Exception {
         Job job = Job.getInstance(getConf());
-        job.setMapperClass(TokenCounterMapper.class);
+        job.setMapperClass(BarrierMapper.class);
         job.setReducerClass(BarrierReducer.class);
         job.setOutputKeyClass(Text.class);
         job.setOutputValueClass(IntWritable.class);
@@ -44,24 +54,63 @@ public final class WordCountJob extends Configured implements Tool {
     }
 
     /** Attempt N creates {@code N.waiting}, and then waits for {@code N.resume} or {@code N.throw}. */
+    private static void awaitBarrier(TaskAttemptContext context) throws IOException, InterruptedException {
+        TaskAttemptID attemptId = context.getTaskAttemptID();
+        String directory = context.getConfiguration().get(BARRIER_PREFIX + attemptId.getTaskType());
+        if (directory == null || attemptId.getTaskID().getId() != 0) {
+            return;
+        }
+        int attemptIndex = attemptId.getId();
+        Files.writeString(
+                new File(directory, attemptIndex + ".waiting").toPath(),
+                attemptId + " " + ProcessHandle.current().pid());
+        while (!new File(directory, attemptIndex + ".resume").exists()) {
+            if (new File(directory, attemptIndex + ".throw").exists()) {
+                throw new IOException("Injected failure of " + attemptId);
+            }
+            context.progress();
+            Thread.sleep(20);
+        }
+    }
+
+    public static final class BarrierMapper extends TokenCounterMapper {
+        @Override
+        protected void setup(Context context) {
+            context.getConfiguration().setBoolean(MAPPER_STARTED, true);
+        }
+
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            awaitBarrier(context);
+        }
+    }
+
     public static final class BarrierReducer extends IntSumReducer<Text> {
         @Override
-        protected void setup(Context context) throws IOException, InterruptedException {
-            String directory = context.getConfiguration().get(BARRIER_DIRECTORY);
-            if (directory == null || context.getTaskAttemptID().getTaskID().getId() != 0) {
-                return;
-            }
-            int attemptIndex = context.getTaskAttemptID().getId();
-            Files.writeString(
-                    new File(directory, attemptIndex + ".waiting").toPath(),
-                    context.getTaskAttemptID() + " " + ProcessHandle.current().pid());
-            while (!new File(directory, attemptIndex + ".resume").exists()) {
-                if (new File(directory, attemptIndex + ".throw").exists()) {
-                    throw new IOException("Injected reducer failure");
+        public void run(Reducer<Text, IntWritable, Text, IntWritable>.Context context)
+                throws IOException, InterruptedException {
+            awaitBarrier(context);
+            try {
+                super.run(context);
+            } catch (IOException | RuntimeException e) {
+                if (!context.getConfiguration().getBoolean(IGNORE_EXCEPTIONS, false)) {
+                    throw e;
                 }
-                context.progress();
-                Thread.sleep(20);
             }
+        }
+    }
+
+    /** Sorts in descending order if its configuration has the property that the mapper sets. */
+    public static final class MapperConfiguredComparator extends WritableComparator {
+        public MapperConfiguredComparator() {
+            super(Text.class, true);
+        }
+
+        @Override
+        public int compare(
+                byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+            int order = super.compare(left, leftOffset, leftLength, right, rightOffset, rightLength);
+            return getConf().getBoolean(MAPPER_STARTED, false) ? -order : order;
         }
     }
 }

@@ -8,12 +8,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.yarn.server.nodemanager.NodeManager;
 import org.apache.hadoop.yarn.server.resourcemanager.ResourceManager;
 
 /**
- * A ResourceManager and NodeManagers as separate processes on the local file system. They share a network namespace
+ * A ResourceManager and NodeManagers as separate processes, optionally with HDFS. They share a network namespace
  * that has only a loopback interface, because several Hadoop ports always bind the wildcard address.
  */
 final class YarnCluster implements AutoCloseable {
@@ -36,25 +40,43 @@ final class YarnCluster implements AutoCloseable {
         assertThat(namespaceHolder.getInputStream().read())
                 .as("namespace set-up")
                 .isEqualTo('\n');
+        writeCoreSite(Map.of());
     }
 
-    /** Starts one NodeManager for each Spongepool socket. */
-    void startDaemons(List<Path> sockets) throws Exception {
+    private void writeCoreSite(Map<String, String> properties) throws IOException {
+        Configuration site = new Configuration(false);
+        site.set("hadoop.tmp.dir", directory.resolve("tmp").toString());
+        properties.forEach(site::set);
+        writeConfiguration(site, "core-site.xml");
+    }
+
+    /** Makes HDFS the default file system. Call it before {@link #startDaemons}. */
+    void startHdfs() throws Exception {
+        writeCoreSite(Map.of("fs.defaultFS", "hdfs://localhost:8020", "dfs.replication", "1"));
+        startProcess(NameNode.class, List.of("-format")).waitForExit(0);
+        startProcess(NameNode.class, List.of());
+        HadoopProcess dataNode = startProcess(DataNode.class, List.of());
+        dataNode.waitUntil(() -> dataNode.readLog().contains("Successfully sent block report"));
+    }
+
+    /** Starts one NodeManager for each Spongepool socket. All daemons get the {@code -Dproperty=value} options. */
+    void startDaemons(List<Path> sockets, String... options) throws Exception {
         writeSiteConfiguration();
         // The default is one directory under /tmp for all runs, which fails once another user has created it.
         String attributeStore = "-Dyarn.node-attribute.fs-store.root-dir=" + directory.resolve("node-attributes");
-        HadoopProcess resourceManager = startProcess(ResourceManager.class, List.of(attributeStore));
+        HadoopProcess resourceManager =
+                startProcess(ResourceManager.class, concatenateOptions(options, attributeStore));
         List<HadoopProcess> nodeManagers = new ArrayList<>();
         for (int index = 0; index < sockets.size(); index++) {
             nodeManagers.add(startProcess(
                     NodeManager.class,
-                    List.of(
+                    concatenateOptions(
+                            options,
                             "-Dyarn.nodemanager.address=localhost:" + (9100 + index),
                             "-Dyarn.nodemanager.localizer.address=localhost:" + (9200 + index),
                             "-Dyarn.nodemanager.webapp.address=localhost:" + (9300 + index),
                             "-Dmapreduce.shuffle.port=" + (9400 + index),
-                            "-Dyarn.nodemanager.local-dirs="
-                                    + getLocalDirectory().resolve("node-" + index),
+                            "-Dyarn.nodemanager.local-dirs=" + directory.resolve("local-" + index),
                             "-Dyarn.nodemanager.log-dirs=" + directory.resolve("logs-" + index)),
                     "SPONGEPOOL_SOCKET=" + sockets.get(index)));
         }
@@ -64,9 +86,10 @@ final class YarnCluster implements AutoCloseable {
         }
     }
 
-    /** Returns the parent of all NodeManagers' local directories. */
-    Path getLocalDirectory() {
-        return directory.resolve("local");
+    HadoopProcess runTool(Class<?> mainClass, String... arguments) throws Exception {
+        HadoopProcess tool = startProcess(mainClass, List.of(arguments));
+        tool.waitForExit(0);
+        return tool;
     }
 
     HadoopProcess startProcess(Class<?> mainClass, List<String> arguments, String... environment) throws IOException {
@@ -93,14 +116,18 @@ final class YarnCluster implements AutoCloseable {
         namespaceHolder.destroyForcibly();
     }
 
+    /** Returns the class path of a worker on which the adapter is not installed. */
+    String getStockClassPath() {
+        return directory + ":" + HadoopProcess.STOCK_CLASS_PATH;
+    }
+
     private String getClassPath() {
-        return directory + ":" + HadoopProcess.TEST_CLASS_PATH;
+        return getStockClassPath() + ":" + HadoopProcess.ADAPTER_JAR;
     }
 
     /** Adds the values that depend on this run to the test resources yarn-site.xml and capacity-scheduler.xml. */
     private void writeSiteConfiguration() throws IOException {
         Configuration site = new Configuration(false);
-        site.set("hadoop.tmp.dir", directory.resolve("tmp").toString());
         site.set(
                 "mapreduce.jobtracker.staging.root.dir",
                 directory.resolve("local-staging").toString());
@@ -117,8 +144,16 @@ final class YarnCluster implements AutoCloseable {
         site.setInt("mapreduce.task.progress-report.interval", 200);
         site.setInt("mapreduce.task.io.sort.mb", 2);
         site.setLong("mapreduce.reduce.memory.totalbytes", 10 * Fixtures.MIB);
-        try (Writer writer = Files.newBufferedWriter(directory.resolve("mapred-site.xml"))) {
+        writeConfiguration(site, "mapred-site.xml");
+    }
+
+    private void writeConfiguration(Configuration site, String fileName) throws IOException {
+        try (Writer writer = Files.newBufferedWriter(directory.resolve(fileName))) {
             site.writeXml(writer);
         }
+    }
+
+    private static List<String> concatenateOptions(String[] commonOptions, String... options) {
+        return Stream.concat(Stream.of(commonOptions), Stream.of(options)).toList();
     }
 }

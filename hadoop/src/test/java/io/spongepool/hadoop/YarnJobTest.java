@@ -5,7 +5,7 @@ import static io.spongepool.hadoop.Fixtures.REDUCE_PLUGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.spongepool.hadoop.ReducerBarrier.Attempt;
+import io.spongepool.hadoop.TaskBarrier.Attempt;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
@@ -16,18 +16,25 @@ import java.util.List;
 import org.apache.hadoop.examples.terasort.TeraGen;
 import org.apache.hadoop.examples.terasort.TeraSort;
 import org.apache.hadoop.examples.terasort.TeraValidate;
+import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.mapred.JobClient;
+import org.apache.hadoop.mapreduce.TaskType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Jobs on a ResourceManager and three NodeManagers. Their nodes have no pool, and two more nodes lend memory. */
 class YarnJobTest {
     private static final int WORKER_COUNT = 3;
     private static final String LOCAL_RUNNER = "-Dmapreduce.framework.name=local";
+
+    /** As in docs/hadoop.md. */
+    private static final String LIBRARY_JAR = HadoopProcess.ADAPTER_JAR + "#spongepool-hadoop.jar";
 
     @AutoClose
     private static LocalCluster cluster;
@@ -61,9 +68,12 @@ class YarnJobTest {
         String input = directory.resolve("input").toString();
         String output = directory.resolve("output").toString();
         Path report = directory.resolve("report");
-        HadoopProcess generator = runTool(TeraGen.class, LOCAL_RUNNER, Long.toString(rowCount), input);
-        HadoopProcess sort = runTool(
+        HadoopProcess generator = yarn.runTool(TeraGen.class, LOCAL_RUNNER, Long.toString(rowCount), input);
+        HadoopProcess sort = yarn.runTool(
                 TeraSort.class,
+                "-Dmapreduce.application.classpath=" + yarn.getStockClassPath(),
+                "-libjars",
+                LIBRARY_JAR,
                 REDUCE_PLUGIN,
                 MAP_PLUGIN,
                 "-Dmapreduce.job.reduces=2",
@@ -71,7 +81,7 @@ class YarnJobTest {
                 "-Dmapreduce.job.working.dir=" + output,
                 input,
                 output);
-        runTool(TeraValidate.class, LOCAL_RUNNER, output, report.toString());
+        yarn.runTool(TeraValidate.class, LOCAL_RUNNER, output, report.toString());
 
         assertThat(Files.readAllLines(report.resolve("part-r-00000")))
                 .containsExactly("checksum\t" + Long.toHexString(generator.getCounter("CHECKSUM")));
@@ -84,9 +94,45 @@ class YarnJobTest {
     }
 
     @Test
-    void freesRunsOfFailedKilledAndSpeculativeAttempts() throws Exception {
+    @Tag("long")
+    void passesTeraValidateOnHdfs() throws Exception {
+        try (YarnCluster hdfsYarn = new YarnCluster(directory.resolve("yarn"))) {
+            hdfsYarn.startHdfs();
+            hdfsYarn.startDaemons(
+                    getWorkers().stream().map(LocalNode::getSocket).toList());
+            HadoopProcess generator = hdfsYarn.runTool(TeraGen.class, "1000000", "input");
+            HadoopProcess sort = hdfsYarn.runTool(
+                    TeraSort.class,
+                    "-Dmapreduce.application.classpath=" + hdfsYarn.getStockClassPath(),
+                    "-libjars",
+                    LIBRARY_JAR,
+                    REDUCE_PLUGIN,
+                    MAP_PLUGIN,
+                    "input",
+                    "output");
+            hdfsYarn.runTool(TeraValidate.class, "output", "report");
+            Path report = directory.resolve("report");
+            hdfsYarn.runTool(FsShell.class, "-get", "report/part-r-00000", report.toString());
+
+            assertThat(report).hasContent("checksum\t" + Long.toHexString(generator.getCounter("CHECKSUM")));
+            assertThat(sort.getCounter(SpongepoolCounter.SPILLED_BYTES)).isGreaterThan(200_000_000);
+        }
+    }
+
+    @Test
+    void freesRunsOfFailedKilledAndSpeculativeReducers() throws Exception {
+        verifyAbortedAttempts(TaskType.REDUCE);
+    }
+
+    @Test
+    @Tag("long")
+    void freesRunsOfFailedKilledAndSpeculativeMaps() throws Exception {
+        verifyAbortedAttempts(TaskType.MAP);
+    }
+
+    private void verifyAbortedAttempts(TaskType taskType) throws Exception {
         Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 24_000, 24_000);
-        ReducerBarrier barrier = new ReducerBarrier(directory);
+        TaskBarrier barrier = new TaskBarrier(directory, taskType);
         HadoopProcess job = startWordCount(corpus, barrier, 2);
 
         Attempt failed = waitForSession(barrier, job, 0);
@@ -98,7 +144,7 @@ class YarnJobTest {
         waitForSessionEnd(crashed);
 
         Attempt killed = waitForSession(barrier, job, 2);
-        runTool(JobClient.class, "-kill-task", killed.id());
+        yarn.runTool(JobClient.class, "-kill-task", killed.id());
         waitForSessionEnd(killed);
 
         // Attempt 3 never leaves the barrier, so only speculation can start attempt 4.
@@ -111,24 +157,61 @@ class YarnJobTest {
         corpus.verifyOutput(directory.resolve("output"));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"MAP", "REDUCE"})
+    @Tag("long")
+    void completesAttemptWhoseLenderIsKilled(TaskType taskType) throws Exception {
+        HadoopProcess job = runWithErasedLenders(taskType, 1);
+
+        assertThat(job.readLog()).doesNotContain("Status : FAILED");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MAP", "REDUCE"})
+    @Tag("long")
+    void retriesAttemptWhoseDataIsLost(TaskType taskType) throws Exception {
+        HadoopProcess job = runWithErasedLenders(taskType, 2);
+
+        assertThat(job.readLog())
+                .contains(
+                        (taskType == TaskType.MAP ? "_m" : "_r") + "_000000_0, Status : FAILED", "Cannot read spill ");
+    }
+
     @Test
     @Tag("long")
-    void retriesAttemptWhoseDataIsLost() throws Exception {
-        Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 24_000, 24_000);
-        ReducerBarrier barrier = new ReducerBarrier(directory);
+    void runsUberJob() throws Exception {
+        Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 8000, 8000);
+        Path output = directory.resolve("output");
+        HadoopProcess job = yarn.runTool(
+                WordCountJob.class,
+                REDUCE_PLUGIN,
+                MAP_PLUGIN,
+                "-Dmapreduce.job.ubertask.enable=true",
+                corpus.directory().toString(),
+                output.toString());
+
+        corpus.verifyOutput(output);
+        assertThat(job.readLog()).contains("uber mode : true");
+        assertThat(job.getCounter(SpongepoolCounter.SPILLED_BYTES)).isGreaterThan(30 * Fixtures.MIB);
+    }
+
+    private HadoopProcess runWithErasedLenders(TaskType taskType, int lenderCount) throws Exception {
+        Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 32_000, 24_000);
+        TaskBarrier barrier = new TaskBarrier(directory, taskType);
         HadoopProcess job = startWordCount(corpus, barrier, 1);
         barrier.waitForAttempt(job, 0);
 
-        Fixtures.eraseLentMemory(cluster.getNodes().subList(WORKER_COUNT, WORKER_COUNT + 2));
+        assertThat(cluster.getNode(WORKER_COUNT).getMetric("LENT_BYTES")).isPositive();
+        Fixtures.eraseLentMemory(cluster.getNodes().subList(WORKER_COUNT, WORKER_COUNT + lenderCount));
         barrier.resumeAttempt(0);
         barrier.resumeAttempt(1);
 
         job.waitForExit(0);
-        assertThat(job.readLog()).contains("_r_000000_0, Status : FAILED", "Cannot read spill map_");
         corpus.verifyOutput(directory.resolve("output"));
+        return job;
     }
 
-    private HadoopProcess startWordCount(Corpus corpus, ReducerBarrier barrier, int reducerCount) throws IOException {
+    private HadoopProcess startWordCount(Corpus corpus, TaskBarrier barrier, int reducerCount) throws IOException {
         return yarn.startProcess(
                 WordCountJob.class,
                 List.of(
@@ -142,14 +225,7 @@ class YarnJobTest {
                         directory.resolve("output").toString()));
     }
 
-    private static HadoopProcess runTool(Class<?> mainClass, String... arguments) throws Exception {
-        HadoopProcess tool = yarn.startProcess(mainClass, List.of(arguments));
-        tool.waitForExit(0);
-        return tool;
-    }
-
-    private static Attempt waitForSession(ReducerBarrier barrier, HadoopProcess job, int attemptIndex)
-            throws Exception {
+    private static Attempt waitForSession(TaskBarrier barrier, HadoopProcess job, int attemptIndex) throws Exception {
         Attempt attempt = barrier.waitForAttempt(job, attemptIndex);
         assertThat(hasSession(attempt)).as(attempt.id()).isTrue();
         return attempt;

@@ -3,13 +3,14 @@ package io.spongepool.hadoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.hadoop.mapreduce.TaskType;
 
-/** The test's side of {@link WordCountJob.BarrierReducer}. */
-record ReducerBarrier(Path directory) {
+/** Blocks each attempt of the first map or the first reducer of a {@link WordCountJob} after it has spilled. */
+record TaskBarrier(Path directory, TaskType taskType) {
     record Attempt(String id, long processId) {}
 
     String getJobOption() {
-        return "-D" + WordCountJob.BARRIER_DIRECTORY + "=" + directory;
+        return "-D" + WordCountJob.BARRIER_PREFIX + taskType + "=" + directory;
     }
 
     Attempt waitForAttempt(HadoopProcess job, int attemptIndex) throws Exception {
