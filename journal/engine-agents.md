@@ -43,6 +43,23 @@ RAM disk equals its time blocked in the client, of which the link explains about
 task's thread, so that time does not overlap with computation. In an earlier Pig run of 1,000,000 rows, at a load average
 over 100 and on nodes without warm-up, Spongepool was slower than disk (over 60 s against under 60 s; 17.7 s blocked).
 
+## Assumptions checked against the source
+
+Read in Spark 4.3.0 and Pig 0.18.0. For Spark 3.5.10 the sites that create spill files were compared, and the same jobs run.
+
+| Assumption | Finding |
+|---|---|
+| An `IOException` from a bag's file fails Pig's attempt | **Wrong.** UDFs iterate bags, and the built-in `COV` and `COR` return null after any exception, so lost data became a null result. Pig's reads now throw `IOError` |
+| The same would suit Spark | No. `ReadAheadInputStream` rethrows an `Error` to the uncaught exception handler. Spark gets an `IOException`, as from a disk, and again at the end of a task that ignored it. That is after the task has committed files or cached blocks |
+| A shutdown hook can log Pig's totals | **Wrong** on YARN: `YarnChild` calls `LogManager.shutdown()` first. The line now goes to standard error |
+| A failed spill loses no tuple | Holds. Bags clear their contents after `close()`. `InternalCachedBag` and `preMerge` ignore a failed `close()`, and the next open reports it |
+| Only classes in the plan touch spill files | One more does: `UnsafeSorterBoundedSpillMerger`. It calls only `exists`, `delete` and `getAbsolutePath`, and a test enables it |
+| `diskBytesSpilled` counts every spill | No. It omits `BytesToBytesMap`'s iterator spills and the bounded merger's rounds, with or without the agent |
+| `Task.run` always reaches `TaskContext.unset()`, after the listeners | Holds once the task's body has started |
+| Engines close their readers | Pig closes a reader only at the end of its file. The client's buffer pool is bounded, and deleting the file frees the reader's share |
+
+Spark 3.3.4 passes the agent's check and gave the stock results, so the mismatch tests add a file access to a real engine class.
+
 ## Wrong guesses and traps
 
 - **A lost spill reached Spark's driver as `UnknownReason`.** The exception's cause was a client class, which a driver

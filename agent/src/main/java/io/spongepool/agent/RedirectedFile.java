@@ -97,13 +97,15 @@ public final class RedirectedFile extends File {
 
     /** Returns a stream at an unspecified position, which the caller passes to {@link #releaseInput}. */
     synchronized SpillInputStream acquireInput() throws IOException {
-        checkWriteFailure();
+        if (writeFailure != null) {
+            throw raiseReadFailure("write", writeFailure);
+        }
         SpillInputStream input = idleInput;
         idleInput = null;
         try {
             return input != null ? input : content.openInputStream();
         } catch (IOException e) {
-            throw describeFailure("open", e);
+            throw raiseReadFailure("open", e);
         }
     }
 
@@ -113,6 +115,10 @@ public final class RedirectedFile extends File {
         } else {
             input.close();
         }
+    }
+
+    IOException raiseReadFailure(String failedOperation, IOException cause) throws IOException {
+        throw store.raiseReadFailure(describeFailure(failedOperation, cause));
     }
 
     /**

@@ -132,7 +132,11 @@ final class RedirectedInputStream extends FileInputStream {
             }
             return input.read(bytes, offset, count);
         } catch (IOException e) {
-            throw file.describeFailure("read", e);
+            if (isClosed || !file.exists()) {
+                // No data is lost: Spark closes and deletes spills while its read-ahead threads still read them.
+                throw file.describeFailure("read", e);
+            }
+            throw file.raiseReadFailure("read", e);
         }
     }
 }

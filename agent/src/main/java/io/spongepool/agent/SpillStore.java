@@ -3,11 +3,13 @@ package io.spongepool.agent;
 import io.spongepool.client.SpillSession;
 import io.spongepool.client.SpillStatistics;
 import java.io.File;
+import java.io.IOError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,20 +20,23 @@ public final class SpillStore implements AutoCloseable {
 
     private final @Nullable String socket;
     private final String taskName;
+    private final ReadFailureType readFailureType;
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong sealedFileCount = new AtomicLong();
     private @Nullable SpillSession session;
     private boolean usesLocalDisk;
     private volatile boolean isClosed;
+    private volatile @Nullable IOException readFailure;
 
     /**
      * Creates a store without contacting the node.
      *
      * @param socket the agent's argument: the node's socket, or null or blank for the client's default
      */
-    public SpillStore(@Nullable String socket, String taskName) {
+    public SpillStore(@Nullable String socket, String taskName, ReadFailureType readFailureType) {
         this.socket = socket;
         this.taskName = taskName;
+        this.readFailureType = readFailureType;
     }
 
     /** Returns the file to use instead of {@code localFile}, or nothing if the spill must go to local disk. */
@@ -54,7 +59,12 @@ public final class SpillStore implements AutoCloseable {
 
     /** Frees the remaining files and logs the totals. It never throws, because the task's result is complete. */
     @Override
-    public synchronized void close() {
+    public void close() {
+        closeAndReport(LOGGER::info);
+    }
+
+    /** As {@link #close}, but passes the line with the totals to {@code output}. */
+    public synchronized void closeAndReport(Consumer<String> output) {
         isClosed = true;
         if (session == null) {
             return;
@@ -66,17 +76,30 @@ public final class SpillStore implements AutoCloseable {
         }
         SpillStatistics statistics = session.getStatistics();
         session = null;
-        LOGGER.info(
-                "{} spilled {} bytes in {} files to Spongepool and was blocked for {} ms; {}",
-                taskName,
-                sealedBytes,
-                sealedFileCount,
-                TimeUnit.NANOSECONDS.toMillis(statistics.blockedNanos()),
-                statistics.writtenBytes());
+        output.accept(taskName + " spilled " + sealedBytes + " bytes in " + sealedFileCount
+                + " files to Spongepool and was blocked for " + TimeUnit.NANOSECONDS.toMillis(statistics.blockedNanos())
+                + " ms; " + statistics.writtenBytes());
+    }
+
+    /** Throws the latest read failure again, in case the task's code has ignored it. */
+    public void checkReadFailure() throws IOException {
+        IOException failure = readFailure;
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     String getTaskName() {
         return taskName;
+    }
+
+    /** Records {@code failure} and always throws it, as the store's {@link ReadFailureType}. */
+    IOException raiseReadFailure(IOException failure) throws IOException {
+        readFailure = failure;
+        if (readFailureType == ReadFailureType.IO_ERROR) {
+            throw new IOError(failure);
+        }
+        throw failure;
     }
 
     boolean isClosed() {

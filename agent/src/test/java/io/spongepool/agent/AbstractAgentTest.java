@@ -5,17 +5,24 @@ import static org.awaitility.Awaitility.await;
 
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
 
 /** The behavior that every engine's agent must have, on real node and engine processes. */
 public abstract class AbstractAgentTest {
@@ -33,6 +40,11 @@ public abstract class AbstractAgentTest {
     protected abstract List<String> computeBarrierJobResults();
 
     protected abstract String getLocalSpillPrefix();
+
+    protected abstract List<String> readEngineJars() throws IOException;
+
+    /** Returns the internal name of an engine class that reads spill files. */
+    protected abstract String getSpillReaderClassName();
 
     /** Checks what the engine does after an attempt has failed. */
     protected abstract void assertOutcomeOfFailedAttempt(JobProcess job) throws IOException;
@@ -75,12 +87,7 @@ public abstract class AbstractAgentTest {
     protected void failsAttemptWhenDataIsLost() throws IOException {
         try (JobProcess job = startBarrierJob(getAgentOptions())) {
             job.waitForBarrier();
-            for (LocalNode lender : getLenders()) {
-                lender.kill();
-            }
-            for (LocalNode lender : getLenders()) {
-                lender.start();
-            }
+            eraseLentMemory();
             job.releaseBarrier();
 
             assertOutcomeOfFailedAttempt(job);
@@ -93,13 +100,24 @@ public abstract class AbstractAgentTest {
     @Test
     protected void usesLocalDiskWithoutNode() throws IOException {
         getOwner().kill();
+        verifyFallbackToLocalDisk("Spongepool is unavailable");
+    }
+
+    @Test
+    protected void usesLocalDiskOnMismatchingEngine() throws IOException {
+        addUnknownFileAccess(getSpillReaderClassName());
+        verifyFallbackToLocalDisk("Spongepool is disabled");
+        assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isZero();
+    }
+
+    private void verifyFallbackToLocalDisk(String expectedWarning) throws IOException {
         try (JobProcess job = startBarrierJob(getAgentOptions())) {
             job.waitForBarrier();
             assertThat(job.findFiles(getLocalSpillPrefix())).isNotEmpty();
             job.releaseBarrier();
 
             assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
-            assertThat(job.findLogLines("Spongepool is unavailable")).hasSize(1);
+            assertThat(job.findLogLines(expectedWarning)).hasSize(1);
         }
     }
 
@@ -121,13 +139,16 @@ public abstract class AbstractAgentTest {
     }
 
     protected final List<String> getAgentOptions() {
-        return List.of("-javaagent:" + System.getProperty("agent.jar") + "="
-                + getOwner().getSocket());
+        return getAgentOptions(getOwner());
     }
 
-    /** Returns the test classes of the engine's module and of this one, and no main class of either. */
+    protected static List<String> getAgentOptions(LocalNode node) {
+        return List.of("-javaagent:" + System.getProperty("agent.jar") + "=" + node.getSocket());
+    }
+
+    /** Returns patched engine classes and the test classes of both modules, and no main class of either. */
     protected final String getJobClassPath() {
-        return findCodeSource(getClass()) + ":" + findCodeSource(JobBarrier.class);
+        return getPatchDirectory() + ":" + findCodeSource(getClass()) + ":" + findCodeSource(JobBarrier.class);
     }
 
     /** Returns the total that the job's tasks logged, after checking it against the node's count. */
@@ -153,6 +174,55 @@ public abstract class AbstractAgentTest {
                 }
             }
         });
+    }
+
+    /** Kills all lenders before it restarts any, so that the owner cannot repair in between. */
+    protected final void eraseLentMemory() throws IOException {
+        for (LocalNode lender : getLenders()) {
+            lender.kill();
+        }
+        for (LocalNode lender : getLenders()) {
+            lender.start();
+        }
+    }
+
+    /** Simulates an engine version in which the class also opens a RandomAccessFile. */
+    private void addUnknownFileAccess(String className) throws IOException {
+        ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+        new ClassReader(readEngineResource(className + ".class")).accept(writer, 0);
+        MethodVisitor method =
+                writer.visitMethod(Opcodes.ACC_STATIC, "openFile", "(Ljava/io/File;)Ljava/lang/Object;", null, null);
+        method.visitTypeInsn(Opcodes.NEW, "java/io/RandomAccessFile");
+        method.visitInsn(Opcodes.DUP);
+        method.visitVarInsn(Opcodes.ALOAD, 0);
+        method.visitLdcInsn("r");
+        method.visitMethodInsn(
+                Opcodes.INVOKESPECIAL,
+                "java/io/RandomAccessFile",
+                "<init>",
+                "(Ljava/io/File;Ljava/lang/String;)V",
+                false);
+        method.visitInsn(Opcodes.ARETURN);
+        method.visitMaxs(0, 0);
+        Path classFile = getPatchDirectory().resolve(className + ".class");
+        Files.createDirectories(classFile.getParent());
+        Files.write(classFile, writer.toByteArray());
+    }
+
+    private byte[] readEngineResource(String name) throws IOException {
+        for (String jarPath : readEngineJars()) {
+            try (ZipFile jar = new ZipFile(jarPath)) {
+                ZipEntry entry = jar.getEntry(name);
+                if (entry != null) {
+                    return jar.getInputStream(entry).readAllBytes();
+                }
+            }
+        }
+        throw new FileNotFoundException(name + " is in none of the engine's jars");
+    }
+
+    private Path getPatchDirectory() {
+        return directory.resolve("patch");
     }
 
     private static Path findCodeSource(Class<?> type) {

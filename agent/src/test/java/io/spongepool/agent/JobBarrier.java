@@ -29,4 +29,8 @@ public final class JobBarrier {
     public static void releaseTasks(Path directory) throws IOException {
         Files.createFile(directory.resolve("barrier-released"));
     }
+
+    public static void clearReached(Path directory) throws IOException {
+        Files.delete(directory.resolve("barrier-reached"));
+    }
 }

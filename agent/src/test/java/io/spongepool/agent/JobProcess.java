@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 
 /** An engine's JVM, which prints each result on a line that starts with {@code RESULT}. */
 public final class JobProcess implements AutoCloseable {
@@ -28,7 +30,12 @@ public final class JobProcess implements AutoCloseable {
     }
 
     public void waitForBarrier() {
-        await().atMost(TIMEOUT).until(() -> JobBarrier.isReached(directory) || !process.isAlive());
+        waitUntil(() -> JobBarrier.isReached(directory));
+    }
+
+    /** Fails if the process exits before {@code condition} holds. */
+    public void waitUntil(Callable<Boolean> condition) {
+        await().atMost(TIMEOUT).until(() -> condition.call() || !process.isAlive());
         assertThat(process.isAlive()).as("job in %s is running", directory).isTrue();
     }
 
@@ -58,11 +65,17 @@ public final class JobProcess implements AutoCloseable {
 
     /** Returns the lines that contain {@code text} in the standard error of the job and of its executors. */
     public List<String> findLogLines(String text) throws IOException {
-        StringBuilder logs = new StringBuilder();
-        try (var paths = Files.walk(directory)) {
-            for (Path log : paths.filter(path -> path.endsWith("stderr")).toList()) {
-                logs.append(new String(Files.readAllBytes(log), UTF_8));
+        List<Path> logFiles = new ArrayList<>(List.of(directory.resolve("stderr")));
+        // A walk of the whole directory would fail if a running job deleted a temporary file.
+        Path executorDirectory = directory.resolve("work");
+        if (Files.exists(executorDirectory)) {
+            try (var paths = Files.walk(executorDirectory)) {
+                paths.filter(path -> path.endsWith("stderr")).forEach(logFiles::add);
             }
+        }
+        StringBuilder logs = new StringBuilder();
+        for (Path logFile : logFiles) {
+            logs.append(new String(Files.readAllBytes(logFile), UTF_8));
         }
         return logs.toString().lines().filter(line -> line.contains(text)).toList();
     }

@@ -72,7 +72,7 @@ class RedirectedFileTest {
     }
 
     private SpillStore createStore() {
-        return new SpillStore(cluster.getNode(0).getSocket().toString(), "test task");
+        return new SpillStore(cluster.getNode(0).getSocket().toString(), "test task", ReadFailureType.IO_EXCEPTION);
     }
 
     private File getLocalFile() {

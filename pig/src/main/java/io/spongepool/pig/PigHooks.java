@@ -1,5 +1,6 @@
 package io.spongepool.pig;
 
+import io.spongepool.agent.ReadFailureType;
 import io.spongepool.agent.SpillStore;
 import java.io.File;
 import java.io.IOException;
@@ -32,8 +33,16 @@ public final class PigHooks {
     private static synchronized SpillStore getStore() {
         if (store == null) {
             String processName = "process " + ProcessHandle.current().pid();
-            store = new SpillStore(socket, "Pig " + System.getenv().getOrDefault("CONTAINER_ID", processName));
-            Runtime.getRuntime().addShutdownHook(new Thread(store::close, "spongepool-close"));
+            // Many UDFs, including Pig's own COV and COR, return null after any exception.
+            SpillStore newStore = new SpillStore(
+                    socket,
+                    "Pig " + System.getenv().getOrDefault("CONTAINER_ID", processName),
+                    ReadFailureType.IO_ERROR);
+            // Hadoop shuts its logging down before shutdown hooks run.
+            Runtime.getRuntime()
+                    .addShutdownHook(
+                            new Thread(() -> newStore.closeAndReport(System.err::println), "spongepool-close"));
+            store = newStore;
         }
         return store;
     }

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spongepool.agent.JobBarrier;
 import io.spongepool.agent.Payloads;
 import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.pig.SkewedGroupJob;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.hadoop.mapred.JobClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -20,15 +24,14 @@ class PigOnYarnTest {
     private static final int ROW_COUNT = 150_000;
 
     @Test
-    void retriesAttemptWhoseBagIsLost(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    void freesKilledAttemptAndRetriesAttemptWhoseBagIsLost(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
         Fixtures.assumeUserNamespaces();
         try (LocalCluster cluster = Fixtures.configureCluster(directory)
                         .memoryBytes(256 * Fixtures.MIB)
                         .start();
                 YarnCluster yarn = new YarnCluster(directory.resolve("yarn"))) {
             yarn.startDaemons(List.of(cluster.getNode(0).getSocket()));
-            // Pig requires this file on its class path.
-            Files.writeString(directory.resolve("yarn/core-site.xml"), "<configuration/>");
             String agent = "-javaagent:" + System.getProperty("agent.jar");
             String options = String.join(
                     " ",
@@ -43,6 +46,15 @@ class PigOnYarnTest {
                     List.of(directory.toString(), Integer.toString(ROW_COUNT), "0", "100", directory.toString()),
                     "JDK_JAVA_OPTIONS=" + options);
             pig.waitUntil(() -> JobBarrier.isReached(directory));
+            LocalNode owner = cluster.getNode(0);
+            String attemptId = findSessionName(owner, "attempt_\\w+_r_\\w+");
+            String bagSessionName = findSessionName(owner, "Pig container_\\w+");
+            JobBarrier.clearReached(directory);
+            yarn.runTool(JobClient.class, "-kill-task", attemptId);
+            pig.waitUntil(() -> !owner.getStatusJson().contains(attemptId)
+                    && !owner.getStatusJson().contains(bagSessionName));
+
+            pig.waitUntil(() -> JobBarrier.isReached(directory));
             Fixtures.eraseLentMemory(cluster.getNodes().stream().skip(1).toList());
             JobBarrier.releaseTasks(directory);
             pig.waitForExit(0);
@@ -50,11 +62,23 @@ class PigOnYarnTest {
             assertThat(pig.readLog())
                     .contains("RESULT " + Payloads.computeDescendingDigest(ROW_COUNT) + " " + ROW_COUNT);
             try (var paths = Files.walk(directory.resolve("yarn/logs-0"))) {
-                assertThat(paths.filter(path -> path.endsWith("syslog")))
+                assertThat(paths.filter(path -> path.endsWith("stderr")))
                         .anySatisfy(log ->
-                                assertThat(log).content().contains("Spongepool could not read spill file pigbag"));
+                                assertThat(log).content().contains("Spongepool could not read spill file pigbag"))
+                        .anySatisfy(log -> assertThat(log)
+                                .content()
+                                .containsPattern("spilled \\d{9} bytes in \\d+ files to Spongepool"));
             }
             Fixtures.waitUntilEmpty(cluster);
         }
+    }
+
+    private static String findSessionName(LocalNode node, String pattern) throws IOException {
+        return Pattern.compile(pattern)
+                .matcher(node.getStatusJson())
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group();
     }
 }

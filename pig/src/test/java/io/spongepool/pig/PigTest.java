@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spongepool.agent.AbstractAgentTest;
 import io.spongepool.agent.JobProcess;
 import io.spongepool.agent.Payloads;
+import io.spongepool.node.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,47 @@ class PigTest extends AbstractAgentTest {
         }
     }
 
+    @Test
+    void failsWhenDataIsLostEvenIfFunctionIgnoresExceptions() throws IOException {
+        try (JobProcess job = startJob(getAgentOptions(), CovarianceJob.class, ".")) {
+            job.waitForBarrier();
+            eraseLentMemory();
+            job.releaseBarrier();
+
+            assertOutcomeOfFailedAttempt(job);
+            assertThat(job.findLogLines("Spongepool could not read spill file")).isNotEmpty();
+        }
+    }
+
+    @Test
+    void continuesOnLocalDiskWhenTheClusterIsFull() throws IOException {
+        try (LocalCluster smallCluster = LocalCluster.builder(
+                                createJobDirectory().resolve("cluster"))
+                        .nodeCount(1)
+                        .memoryBytes(16L << 20)
+                        .diskBytes(16L << 20)
+                        .setting("staging.size", "16m")
+                        .start();
+                JobProcess job = startJob(getAgentOptions(smallCluster.getNode(0)), CovarianceJob.class, ".")) {
+            job.waitForBarrier();
+            assertThat(smallCluster.getNode(0).getMetric("FILES")).isPositive();
+            assertThat(job.findFiles(getLocalSpillPrefix())).isNotEmpty();
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).containsExactly("{(var0,var1,0.25)}");
+        }
+    }
+
+    @Override
+    protected List<String> readEngineJars() throws IOException {
+        return List.of(Files.readString(Path.of("target/classpath")).split(":", -1));
+    }
+
+    @Override
+    protected String getSpillReaderClassName() {
+        return "org/apache/pig/data/InternalCachedBag$CachedBagIterator";
+    }
+
     @Override
     protected JobProcess startBarrierJob(List<String> jvmOptions) throws IOException {
         return startGroupJob(jvmOptions, 100);
@@ -91,7 +133,7 @@ class PigTest extends AbstractAgentTest {
         Path directory = createJobDirectory();
         List<String> arguments = new ArrayList<>(jvmOptions);
         arguments.addAll(List.of("-Xmx160m", "-Dmapreduce.task.io.sort.mb=16", "-Djava.io.tmpdir=" + directory));
-        arguments.addAll(List.of("-cp", getJobClassPath() + ":" + Files.readString(Path.of("target/classpath"))));
+        arguments.addAll(List.of("-cp", getJobClassPath() + ":" + String.join(":", readEngineJars())));
         arguments.add(mainClass.getName());
         arguments.addAll(List.of(jobArguments));
         return new JobProcess(directory, new ProcessBuilder(arguments));

@@ -1,5 +1,6 @@
 package io.spongepool.spark;
 
+import io.spongepool.agent.ReadFailureType;
 import io.spongepool.agent.RedirectedFile;
 import io.spongepool.agent.SpillStore;
 import io.spongepool.agent.StreamHooks;
@@ -35,17 +36,19 @@ public final class SparkHooks {
                 + context.stageAttemptNumber() + " partition " + context.partitionId() + " TID "
                 + context.taskAttemptId();
         RUNNING_TASK.set(context);
-        STORES.put(context, new SpillStore(SparkAgent.getSocket(), taskName));
+        // An Error in Spark's read-ahead thread would terminate the executor.
+        STORES.put(context, new SpillStore(SparkAgent.getSocket(), taskName, ReadFailureType.IO_EXCEPTION));
     }
 
     /** Runs after all completion listeners, which may still read spills, whether the task succeeded or not. */
-    public static void endTask(TaskContext$ contexts) {
+    public static void endTask(TaskContext$ contexts) throws IOException {
         contexts.unset();
         TaskContext context = RUNNING_TASK.get();
         RUNNING_TASK.remove();
         SpillStore store = context == null ? null : STORES.remove(context);
         if (store != null) {
             store.close();
+            store.checkReadFailure();
         }
     }
 

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.launcher.JavaModuleOptions;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -69,6 +71,100 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         }
     }
 
+    static Stream<List<String>> listLowMemorySettings() {
+        return Stream.of(
+                List.of("io.compression.codec=snappy", "unsafe.sorter.spill.merge.factor=3"),
+                List.of("io.compression.codec=lzf", "shuffle.unsafe.fastMergeEnabled=false"),
+                List.of(
+                        "shuffle.compress=false",
+                        "shuffle.spill.compress=false",
+                        "unsafe.sorter.spill.read.ahead.enabled=false"));
+    }
+
+    /** Operators also make each other spill here, while they are being read. */
+    @ParameterizedTest
+    @MethodSource("listLowMemorySettings")
+    @Tag("long")
+    void matchesStockResultsUnderMemoryPressure(List<String> variant) throws IOException {
+        List<String> settings = new ArrayList<>(variant);
+        settings.addAll(List.of(
+                SPILL_THRESHOLD + Integer.MAX_VALUE,
+                "memory.fraction=0.01",
+                "buffer.pageSize=256k",
+                "task.cpus=2",
+                "task.maxFailures=1"));
+        try (JobProcess stock = startJob("chained-operators", List.of(), settings);
+                JobProcess job = startJob("chained-operators", getAgentOptions(), settings)) {
+            assertThat(job.waitForResults()).isEqualTo(stock.waitForResults());
+            assertThat(job.findLogLines("Spongepool is")).isEmpty();
+            // Spark's metric omits the spills of a map that is being read, and intermediate merges.
+            assertThat(readSpilledBytes(job)).isPositive().isLessThan(verifyStoredBytes(job));
+            assertClusterIsEmpty();
+        }
+    }
+
+    @Test
+    void freesSpillsOfFailedAndSpeculativelyKilledAttempts() throws IOException {
+        List<String> settings = List.of(
+                "speculation=true", "speculation.task.duration.threshold=1s", "speculation.efficiency.enabled=false");
+        try (JobProcess job = startJob("attempts", getAgentOptions(), settings)) {
+            job.waitUntil(() -> getOwner().getStatusJson().contains("TID 1"));
+            assertThat(getOwner().getMetric("SESSIONS"))
+                    .as("sessions after attempt 0 has failed")
+                    .isOne();
+
+            // Spark starts a speculative attempt only on another host, and compares hosts by name.
+            String masterUrl =
+                    job.findLogLines("Starting Spark master at ").get(0).replaceFirst(".* at ", "");
+            try (JobProcess unused = startSparkProcess(
+                    createJobDirectory(),
+                    List.of(),
+                    List.of(),
+                    "org.apache.spark.deploy.worker.Worker",
+                    "--host",
+                    "localhost",
+                    "--webui-port",
+                    "0",
+                    "--cores",
+                    "1",
+                    "--memory",
+                    "1g",
+                    masterUrl)) {
+                job.waitForBarrier();
+                assertClusterIsEmpty();
+                job.waitUntil(() -> !job.findLogLines("TaskKilled (").isEmpty());
+                job.releaseBarrier();
+
+                assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+                assertThat(job.findLogLines(" files to Spongepool"))
+                        .as("attempts 0 and 1")
+                        .hasSize(2);
+            }
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void retriesAttemptThatIgnoresLostData() throws IOException {
+        try (JobProcess job = startJob("barrier", getAgentOptions(), List.of("test.ignoreExceptions=true"))) {
+            job.waitForBarrier();
+            eraseLentMemory();
+            job.releaseBarrier();
+
+            assertOutcomeOfFailedAttempt(job);
+        }
+    }
+
+    @Override
+    protected List<String> readEngineJars() throws IOException {
+        return List.of(Files.readString(classPathFile).split(":", -1));
+    }
+
+    @Override
+    protected String getSpillReaderClassName() {
+        return "org/apache/spark/util/collection/unsafe/sort/UnsafeSorterSpillReader";
+    }
+
     @Override
     protected JobProcess startBarrierJob(List<String> jvmOptions) throws IOException {
         return startJob("barrier", jvmOptions, List.of());
@@ -96,8 +192,13 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
 
     private JobProcess startJob(String name, List<String> executorOptions, List<String> settings) throws IOException {
         Path home = createJobDirectory();
+        return startSparkProcess(home, executorOptions, settings, SparkJobs.class.getName(), name, home.toString());
+    }
+
+    private JobProcess startSparkProcess(
+            Path home, List<String> executorOptions, List<String> settings, String... command) throws IOException {
         Path jars = Files.createDirectory(home.resolve("jars"));
-        for (String jar : Files.readString(classPathFile).split(":", -1)) {
+        for (String jar : readEngineJars()) {
             Files.createSymbolicLink(jars.resolve(Path.of(jar).getFileName()), Path.of(jar));
         }
         String commonOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Djava.io.tmpdir=" + home;
@@ -108,7 +209,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         arguments.add("-Dspark.executor.extraJavaOptions=" + commonOptions + " " + String.join(" ", executorOptions));
         arguments.add("-Dspark.executor.extraClassPath=" + getJobClassPath());
         arguments.addAll(List.of("-Xmx1g", "-cp", jars + "/*:" + getJobClassPath()));
-        arguments.addAll(List.of(SparkJobs.class.getName(), name, home.toString()));
+        arguments.addAll(List.of(command));
         ProcessBuilder builder = new ProcessBuilder(arguments);
         builder.environment().put("SPARK_HOME", home.toString());
         builder.environment().put("SPARK_SCALA_VERSION", scalaVersion);

@@ -3,6 +3,7 @@ package io.spongepool.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.agent.Payloads;
+import io.spongepool.agent.ReadFailureType;
 import io.spongepool.agent.SpillStore;
 import io.spongepool.agent.StreamHooks;
 import java.io.File;
@@ -22,7 +23,8 @@ class Spark4Test extends AbstractSparkTest {
     void copiesSingleSpillToMapOutput() throws IOException {
         Path mapOutput = createJobDirectory().resolve("map-output");
         byte[] payload = Payloads.generatePayload(1);
-        try (SpillStore store = new SpillStore(getOwner().getSocket().toString(), "map task")) {
+        try (SpillStore store =
+                new SpillStore(getOwner().getSocket().toString(), "map task", ReadFailureType.IO_EXCEPTION)) {
             File spill =
                     store.createFile(mapOutput.resolveSibling("spill").toFile()).orElseThrow();
             try (OutputStream output = StreamHooks.openOutputStream(spill)) {

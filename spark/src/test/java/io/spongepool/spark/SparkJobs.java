@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDDLike;
+import org.apache.spark.api.java.function.VoidFunction;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Dataset;
@@ -27,7 +31,10 @@ public final class SparkJobs {
 
     private SparkJobs() {}
 
-    /** Arguments: {@code operators|barrier BARRIER_DIRECTORY} or {@code sort|shuffle-and-sort ROW_COUNT SEED}. */
+    /**
+     * Arguments: {@code operators|chained-operators|barrier|attempts BARRIER_DIRECTORY} or
+     * {@code sort|shuffle-and-sort ROW_COUNT SEED}.
+     */
     public static void main(String[] arguments) throws IOException {
         SparkSession spark = SparkSession.builder().appName(arguments[0]).getOrCreate();
         AtomicLong spilledBytes = new AtomicLong();
@@ -48,7 +55,13 @@ public final class SparkJobs {
                     JobBarrier.awaitRelease(arguments[1]);
                     yield digests;
                 }
-                case "barrier" -> runBarrierJob(spark, arguments[1]);
+                case "chained-operators" -> runChainedOperators(spark).toString();
+                case "barrier" -> runSingleTaskSort(spark, attemptNumber -> JobBarrier.awaitRelease(arguments[1]));
+                case "attempts" -> {
+                    String digest = runSingleTaskSort(spark, SparkJobs::failOrStallEarlyAttempt);
+                    JobBarrier.awaitRelease(arguments[1]);
+                    yield digest;
+                }
                 case "sort", "shuffle-and-sort" ->
                     runSkewedSort(
                             spark,
@@ -91,6 +104,40 @@ public final class SparkJobs {
                         .sortByKey(true, 1)));
     }
 
+    /** Each task runs several operators that spill, including hash aggregates and joins that abandon their readers. */
+    private static List<Long> runChainedOperators(SparkSession spark) {
+        spark.range(0, 500_000, 1, 2)
+                .selectExpr("id", "id * 7919 % 333331 AS customer", "md5(string(id % 400000)) AS item")
+                .createOrReplaceTempView("orders");
+        Stream<JavaRDDLike<?, ?>> queries = Stream.of(
+                        "SELECT item, sum(id) AS total FROM orders GROUP BY item SORT BY total, item",
+                        "SELECT md5(string(id % 110000)) AS key, sum(id) AS total, repeat(string(sum(id)), 20)"
+                                + " FROM orders GROUP BY key SORT BY total, key",
+                        "SELECT customer, sort_array(collect_list(item)) FROM orders GROUP BY customer SORT BY customer",
+                        "SELECT /*+ MERGE(b) */ a.id, b.item FROM orders a FULL JOIN orders b ON a.id = b.customer SORT BY 1, 2",
+                        "SELECT /*+ MERGE(o) */ r.id FROM range(9) r LEFT SEMI JOIN orders o"
+                                + " ON r.id % 2 = o.id % 2 AND o.customer > r.id SORT BY 1",
+                        "SELECT id, lag(item, 5) OVER (PARTITION BY id % 2 ORDER BY customer, id) FROM orders SORT BY id")
+                .map(query -> spark.sql(query).javaRDD());
+        JavaPairRDD<Long, String> pairs = spark.table("orders")
+                .where("id < 150000")
+                .javaRDD()
+                .mapToPair(row -> new Tuple2<>(row.getLong(0), row.getString(2)));
+        JavaPairRDD<Long, String> reduced = pairs.reduceByKey(String::concat, 2);
+        return Stream.concat(queries, Stream.of(reduced.join(pairs).sortByKey(true, 1)))
+                .map(SparkJobs::computeDigest)
+                .toList();
+    }
+
+    private static void failOrStallEarlyAttempt(int attemptNumber) throws IOException, InterruptedException {
+        if (attemptNumber == 0) {
+            throw new IOException("Injected failure of attempt 0");
+        }
+        if (attemptNumber == 1) {
+            Thread.sleep(Long.MAX_VALUE);
+        }
+    }
+
     private static <T> long computeDigest(JavaRDDLike<T, ?> rows) {
         return rows.mapPartitions((Iterator<T> partition) -> {
                     long digest = 0;
@@ -103,12 +150,12 @@ public final class SparkJobs {
                 .reduce(Long::sum);
     }
 
-    private static String runBarrierJob(SparkSession spark, String barrierDirectory) {
+    private static String runSingleTaskSort(SparkSession spark, VoidFunction<Integer> afterSort) {
         return computePayloadDigest(
                 spark.range(0, BARRIER_JOB_ROWS, 1, 1)
                         .selectExpr("payload(id)", "id")
                         .sortWithinPartitions(col("id").desc()),
-                barrierDirectory);
+                afterSort);
     }
 
     /** Sorts each store's sales by time. One store has 90% of them. */
@@ -119,20 +166,27 @@ public final class SparkJobs {
         Dataset<Row> partitioned = shufflePayloads
                 ? sales.selectExpr(columns).repartition(16, col("store"))
                 : sales.repartition(16, col("store")).selectExpr(columns);
-        return computePayloadDigest(partitioned.sortWithinPartitions("sale_time"), null);
+        return computePayloadDigest(partitioned.sortWithinPartitions("sale_time"), attemptNumber -> {});
     }
 
-    private static String computePayloadDigest(Dataset<Row> rows, String barrierDirectory) {
+    /** Each task that has rows calls {@code afterSort} with its attempt number. */
+    private static String computePayloadDigest(Dataset<Row> rows, VoidFunction<Integer> afterSort) {
         return rows.javaRDD()
                 .mapPartitions(partition -> {
                     // hasNext() runs the sort.
-                    if (partition.hasNext() && barrierDirectory != null) {
-                        JobBarrier.awaitRelease(barrierDirectory);
+                    if (partition.hasNext()) {
+                        afterSort.call(TaskContext.get().attemptNumber());
                     }
                     long digest = 0;
-                    while (partition.hasNext()) {
-                        digest = Payloads.updateDigest(
-                                digest, (byte[]) partition.next().get(0));
+                    try {
+                        while (partition.hasNext()) {
+                            digest = Payloads.updateDigest(
+                                    digest, (byte[]) partition.next().get(0));
+                        }
+                    } catch (Exception e) {
+                        if (!SparkEnv.get().conf().getBoolean("spark.test.ignoreExceptions", false)) {
+                            throw e;
+                        }
                     }
                     return List.of(digest).iterator();
                 })
