@@ -178,16 +178,19 @@ public final class BenchRun {
         long startMillis = System.currentTimeMillis();
         long startNanos = System.nanoTime();
         activities.add(unused -> {
-            for (int seconds = 1; !running.await(1, TimeUnit.SECONDS); seconds++) {
+            while (!running.await(1, TimeUnit.SECONDS)) {
                 usage.sampleUsage();
                 if (monitor != null) {
                     monitor.sampleNodes();
                 }
-                if (seconds % 10 == 0) {
-                    System.err.printf(
-                            "  %d s: %d task attempts finished%n",
-                            (System.currentTimeMillis() - startMillis) / 1000, recorder.tasks.size());
-                }
+            }
+        });
+        // Apart from the sampling, which can take many seconds on an overloaded machine.
+        activities.add(unused -> {
+            while (!running.await(10, TimeUnit.SECONDS)) {
+                System.err.printf(
+                        "  %d s: %d task attempts finished%n",
+                        (System.currentTimeMillis() - startMillis) / 1000, recorder.tasks.size());
             }
             recorder.recordSecondsSince("wall_seconds", startNanos);
         });
