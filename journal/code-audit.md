@@ -51,11 +51,35 @@ after the record that moves it, and a start compacts before any address is reuse
 - No experiment switch remains. Two unused methods and three inline qualified names were removed.
 - About 35 methods of the owner and holder had a bare verb as their name, and now have a noun (9c61354). Bare verbs
   remain on the ports, on collection-like classes and where the receiver is the noun, as in `Payload.release`.
-- Of 81 pairs of similar code, 80 match only in shape. One real repetition remains: `bench` and `system-tests` each
-  have a ten-line method that runs a command. Sharing it would add a public class to a module that users depend on.
+- Of 81 pairs of similar code, 80 match only in shape. The other is removed below.
+
+## Benchmark, system tests, command line and cluster
+
+A second reader, who wrote none of them, read the main sources of `bench` (without its HDFS and Valkey clients), `cli` and
+`cluster`, and most of those of `system-tests`. No fault test's limits, timing, workload or seed changed.
+
+| Finding | Fix |
+|---|---|
+| The baseline's page cache assumed 128 MiB buffers, although `auto` shrinks them with the pool; an explicit `auto` was an error | The node's own configuration class resolves the sizes |
+| A variant's key silently won over `--set`, and spaces around `=` made a key unknown | Overrides are normalized and apply to variants |
+| An invalid `setting.KEY` failed after the baseline had run; calls over 1 MiB were silently split; the run count had no limit | Refused when the file is parsed |
+| Deletes, not repair or eviction, could end the measured repair and reclaim | `wait-for-repair`, and [reads until the end](reclaim-under-load.md) |
+| Root without capabilities or iproute2 would fail instead of listing the link as not enforced | A probe in a temporary namespace |
+| After a signal, the main thread could create mounts and namespaces that the shutdown hook never saw, and Ctrl-C also reached `losetup` and `umount` | `SetUpGate`; those commands run in their own session |
+| A failed fault or job discarded all results | It is an error in the report |
+| Only a group named `owners` warmed up | All nodes with tasks do |
+| `BenchRun` had five jobs, and `FaultInjector` also measured reclaims | `WarmUp`, `PageCacheLimits`, `DiskJobs`, `ReclaimMeter` |
+| Three command runners, three JVM command builders, two cgroup classes and two `du` scripts | One each in `cluster.os`, which is marked as no stable API |
+| Two parsers of the metrics view, and two conversions of a sample to an event | `LocalNode.fetchMetrics`, `Sample.toEvent` |
+
+A scenario file with a byte order mark, CRLF and spaces ran as `nobody`, as root without capabilities, and with only
+cgroup v2 mounted; each run listed the limits that it could not enforce. A double Ctrl-C at seven times from 2 s to 30 s
+left no process, mount, loop device, namespace or cgroup.
 
 ## Open
 
+- On cgroup v2 the benchmark reports disk rates and page cache sizes as not enforced; it does not enforce them.
+- `RandomFile` in the tests of `cli` repeats `SeededFile` in `system-tests`. Sharing it needs a test artifact.
 - The simulated network never fills a send queue, so random seeds do not produce `BUSY` replies.
 - `SessionMaintenance` has one thread for each JVM. A deferred close blocks it for up to 5 s while a node is frozen,
   which delays the reattachment of that JVM's idle sessions on other nodes. Found by reading, not reproduced.

@@ -45,7 +45,7 @@ public final class BenchRun {
     }
 
     public RunResult run() throws IOException, InterruptedException {
-        engineJob.prepare(scenario.job());
+        engineJob.prepareInput(scenario.job());
         Deployment deployment = deployStore();
         List<ProcessHandle> servers = ProcessHandle.current().descendants().toList();
         // Memory counts from here, since a store may keep pages from the warm-up for reuse.
@@ -134,7 +134,7 @@ public final class BenchRun {
                     } else {
                         Thread.sleep(fault.atMillis());
                     }
-                    injector.inject(fault);
+                    injector.injectFault(fault);
                 } finally {
                     faults.countDown();
                 }

@@ -23,7 +23,7 @@ public final class EngineJob {
     }
 
     /** Creates the job's input once, on tmpfs, so that only spills use the limited disk. */
-    void prepare(Scenario.Job job) throws IOException, InterruptedException {
+    void prepareInput(Scenario.Job job) throws IOException, InterruptedException {
         if (!job.command().isEmpty() && !inputDirectories.containsKey(job.prepareCommand())) {
             inputDirectories.put(job.prepareCommand(), cleanup.createDirectory(BenchRun.TMPFS));
             runCommand(job, List.of(), job.prepareCommand(), Map.of());

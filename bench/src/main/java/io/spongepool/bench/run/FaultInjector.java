@@ -14,7 +14,7 @@ record FaultInjector(
     private static final int SLOW_LINK_DIVISOR = 20;
 
     /** Applies {@code fault} now, and returns when it is undone or, for a reclaim, complete. */
-    void inject(FaultSpec fault) throws IOException, InterruptedException {
+    void injectFault(FaultSpec fault) throws IOException, InterruptedException {
         boolean unavailable = fault.action() != FaultSpec.Action.RECLAIM && fault.action() != FaultSpec.Action.DRAIN;
         int localCount = (int) fault.candidates().stream()
                 .limit(fault.count())

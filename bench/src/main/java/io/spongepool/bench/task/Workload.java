@@ -69,7 +69,7 @@ final class Workload {
         try {
             SpillStore store = factory.open();
             openNanos = recordCall(startNanos);
-            killed = !spill(store, checkpoints);
+            killed = !spillRuns(store, checkpoints);
             if (!killed) {
                 close(store);
             }
@@ -96,7 +96,7 @@ final class Workload {
                 callCounts);
     }
 
-    private boolean spill(SpillStore store, Checkpoints checkpoints) throws IOException {
+    private boolean spillRuns(SpillStore store, Checkpoints checkpoints) throws IOException {
         Deque<Run> runs = new ArrayDeque<>();
         for (long remaining = task.sizeBytes();
                 remaining > 0;

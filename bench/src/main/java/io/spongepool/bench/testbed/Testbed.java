@@ -77,7 +77,7 @@ public final class Testbed {
     private Path createDisk(NodeSpec node, Path disk) throws IOException {
         Files.createDirectory(disk);
         if (node.diskRate() > 0 && ThrottledDisk.isSupported()) {
-            ThrottledDisk.mount(disk, node.diskBytes(), node.diskRate(), cleanup);
+            ThrottledDisk.mountDisk(disk, node.diskBytes(), node.diskRate(), cleanup);
         } else if (node.diskRate() > 0) {
             unenforcedLimits.add("disk rate (needs root, loop devices, e2fsprogs and cgroup v1)");
         }

@@ -26,7 +26,7 @@ final class ThrottledDisk {
         return TestbedCommands.runCommand("losetup --find --show --direct-io=on", image);
     }
 
-    static void mount(Path directory, long sizeBytes, long bytesPerSecond, Cleanup cleanup) throws IOException {
+    static void mountDisk(Path directory, long sizeBytes, long bytesPerSecond, Cleanup cleanup) throws IOException {
         Path image = Path.of(directory + ".img");
         TestbedCommands.runCommand("truncate --size", sizeBytes / 4096 * 4096, image);
         String device = attachLoopDevice(image);

@@ -136,12 +136,12 @@ public final class LocalNode {
 
     /** Sends SIGKILL and waits for the exit. Does nothing if the node is not running. */
     public void kill() throws IOException {
-        terminate("KILL");
+        terminateProcess("KILL");
     }
 
     /** Sends SIGTERM and waits until the node has evicted its lent memory and exited. */
     public void stop() throws IOException {
-        terminate("CONT", "TERM");
+        terminateProcess("CONT", "TERM");
     }
 
     /** Kills the process and starts a new one. */
@@ -242,7 +242,7 @@ public final class LocalNode {
         return properties;
     }
 
-    private void terminate(String... signals) throws IOException {
+    private void terminateProcess(String... signals) throws IOException {
         Optional<NodeProcess> process = findProcess();
         if (process.isPresent()) {
             for (String signal : signals) {
