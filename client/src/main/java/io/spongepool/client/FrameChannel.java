@@ -32,6 +32,8 @@ final class FrameChannel implements Closeable {
 
     /** Matches replies with requests. */
     interface Listener {
+        void onVersion(int version);
+
         @Nullable
         Request findRequest(long requestId);
 
@@ -110,7 +112,7 @@ final class FrameChannel implements Closeable {
             throw new EOFException("The node closed the connection");
         }
         if (!negotiated && input.remaining() >= ProtocolVersion.PREAMBLE_BYTES) {
-            ProtocolVersion.negotiateVersion(input);
+            listener.onVersion(ProtocolVersion.negotiateVersion(input));
             negotiated = true;
         }
         while (channel.isOpen() && (inputHeader != null || input.remaining() >= FrameHeader.BYTES)) {

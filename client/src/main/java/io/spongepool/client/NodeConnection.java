@@ -6,6 +6,7 @@ import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
+import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.WireText;
 import java.io.Closeable;
 import java.io.IOException;
@@ -58,6 +59,7 @@ final class NodeConnection implements FrameChannel.Listener {
     private @Nullable RequestFailure failure;
     private @Nullable Request ping;
     private int timeoutMillis = OPEN_TIMEOUT_MILLIS;
+    private int windowBytes = ProtocolLimits.getWindowBytes(ProtocolVersion.MIN_VERSION);
     private boolean selecting;
     private long nextRequestId = 1;
     private int pendingAppendBytes;
@@ -85,6 +87,10 @@ final class NodeConnection implements FrameChannel.Listener {
         this.reattachment = reattachment;
     }
 
+    int getWindowBytes() {
+        return windowBytes;
+    }
+
     long getBlockedNanos() {
         return blockedNanos;
     }
@@ -110,8 +116,7 @@ final class NodeConnection implements FrameChannel.Listener {
     /** Returns whether a request for {@code length} bytes fits the protocol's windows. */
     boolean hasWindow(MessageType type, int length) {
         return pendingRequests.size() < ProtocolLimits.MAX_PENDING_REQUESTS - RESERVED_REQUESTS
-                && (type == MessageType.APPEND ? pendingAppendBytes : pendingReadBytes) + length
-                        <= ProtocolLimits.WINDOW_BYTES;
+                && (type == MessageType.APPEND ? pendingAppendBytes : pendingReadBytes) + length <= windowBytes;
     }
 
     /** Queues {@code request} without I/O. The caller has checked {@link #checkUsable} and {@link #hasWindow}. */
@@ -165,6 +170,15 @@ final class NodeConnection implements FrameChannel.Listener {
         checkUsable();
     }
 
+    /** Handles the replies that have arrived, which frees their part of the window. Keeps the lock. */
+    void pollReplies() throws IOException {
+        if (!selecting) {
+            transferFrames(true);
+            progress.signalAll();
+        }
+        checkUsable();
+    }
+
     /** Handles what has arrived and tries to replace a lost socket, without waiting. */
     void pollSocket() {
         if (!selecting && failure == null) {
@@ -183,6 +197,11 @@ final class NodeConnection implements FrameChannel.Listener {
             }
             progress.signalAll();
         }
+    }
+
+    @Override
+    public void onVersion(int version) {
+        windowBytes = ProtocolLimits.getWindowBytes(version);
     }
 
     @Override

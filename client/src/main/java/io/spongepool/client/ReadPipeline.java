@@ -16,6 +16,7 @@ final class ReadPipeline implements BufferPool.Holder {
     private static final int MAX_READ_BYTES = 512 << 10;
     private static final int MAX_DEPTH = 4;
 
+    private static final boolean X = Boolean.getBoolean("experiment.no-poll");
     private final SpillFile file;
     private final SpillSession session;
     private final NodeConnection connection;
@@ -59,6 +60,7 @@ final class ReadPipeline implements BufferPool.Holder {
 
     /** Other threads may evict the reads during each wait, so every iteration starts from the current state. */
     private ReadRequest awaitVerifiedBlock(long blockOffset, long requiredEndOffset) throws IOException {
+
         boolean mismatch = false;
         while (true) {
             file.checkUsable();
@@ -69,7 +71,10 @@ final class ReadPipeline implements BufferPool.Holder {
             if (read == null || !read.reached) {
                 submitReads(blockOffset, requiredEndOffset, mismatch);
             } else if (!read.complete) {
-                connection.awaitProgress();
+                connection.pollReplies();
+                if (!read.complete) {
+                    connection.awaitProgress();
+                }
             } else if (read.failure == null && verifyBlock(read, blockOffset)) {
                 read.verifiedOffset = blockOffset;
                 return read;
@@ -89,6 +94,10 @@ final class ReadPipeline implements BufferPool.Holder {
 
     /** Requests the range at {@code blockOffset} unless that is done, and as many following ones as are likely used. */
     private void submitReads(long blockOffset, long requiredEndOffset, boolean verify) throws IOException {
+        if (!X && !connection.hasWindow(MessageType.READ, MAX_READ_BYTES)) {
+            // Otherwise the unread replies to other streams would prevent this stream's read-ahead.
+            connection.pollReplies();
+        }
         if (reads.isEmpty()
                 && (blockOffset < runStartOffset
                         || blockOffset > runEndOffset
@@ -98,7 +107,7 @@ final class ReadPipeline implements BufferPool.Holder {
         long earnedBytes = blockOffset - runStartOffset + (runStartOffset == 0 ? INITIAL_READ_BYTES : 0);
         int flags = verify ? FrameHeader.VERIFY : earnedBytes == 0 ? FrameHeader.RANDOM : 0;
         file.bufferHolders.add(this);
-        int shareBytes = session.readPool.registerHolder(this, 1);
+        int shareBytes = session.readPool.registerHolder(this, 1) / 2 * 3;
         int size = Math.min(
                 roundUpSize(Math.max(earnedBytes, requiredEndOffset - blockOffset)),
                 Math.max(BlockFormat.BLOCK_BYTES, Integer.highestOneBit(shareBytes / 2)));

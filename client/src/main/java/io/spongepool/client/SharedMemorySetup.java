@@ -54,7 +54,7 @@ final class SharedMemorySetup {
                 appendPool.setSharedArea(DirectMemory.mapFile(
                         Path.of(prefix.concat(".append")),
                         FileChannel.MapMode.READ_WRITE,
-                        ProtocolLimits.APPEND_AREA_BYTES));
+                        connection.getWindowBytes()));
             } catch (IOException e) {
                 DirectMemory.freeBuffer(readArea);
                 throw e;

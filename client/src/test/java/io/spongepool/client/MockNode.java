@@ -101,7 +101,7 @@ final class MockNode implements Closeable {
                 ? storedBytes.slice(offsetSelector.apply(request).intValue(), request.length())
                 : new SessionReply(TierBytes.ZERO, processVisible).encode();
         if (offersUnbackedReadArea && request.type() == MessageType.CREATE_SHARED_MEMORY) {
-            setAreaLength(".append", ProtocolLimits.APPEND_AREA_BYTES);
+            setAreaLength(".append", ProtocolLimits.MAX_WINDOW_BYTES);
             setAreaLength(".read", ProtocolLimits.READ_AREA_BYTES);
             reply = StandardCharsets.UTF_8.encode(socket.toString());
         } else if (offersUnbackedReadArea && request.type() == MessageType.CONFIRM_SHARED_MEMORY) {

@@ -122,7 +122,7 @@ class SpillSessionTest {
         node.preamble = ProtocolVersion.encodePreamble().putChar(4, (char) 7).putChar(6, (char) 9);
         assertThatThrownBy(() -> SpillSession.open(node.socket, "task"))
                 .isInstanceOf(NodeUnavailableException.class)
-                .hasMessageContaining("versions 1 to 1 and its peer 7 to 9");
+                .hasMessageContaining("versions 1 to 2 and its peer 7 to 9");
     }
 
     @Test

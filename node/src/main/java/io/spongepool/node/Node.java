@@ -30,6 +30,7 @@ import io.spongepool.node.peer.PeerNetwork;
 import io.spongepool.node.peer.PeerSettings;
 import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.security.Credentials;
+import io.spongepool.node.storage.AffinityExecutor;
 import io.spongepool.node.storage.DirectDiskStore;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.DiskSettings;
@@ -49,6 +50,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,10 +79,13 @@ final class Node {
 
         core = new CoreExecutor(fatalErrorHandler);
         NodeAllocator allocator = new NodeAllocator();
-        PeerNetwork network = register(bindNetwork(credentials, allocator));
+
         PayloadWorkers workers = new PayloadWorkers();
         MemoryStore localMemory = MappedMemoryStore.openLocal(memoryDirectory, workers, core);
-        MemoryStore lentMemory = MappedMemoryStore.openLent(workers, core);
+        AffinityExecutor affinity = new AffinityExecutor(workers);
+        MemoryStore lentMemory = MappedMemoryStore.openLent(workers, affinity, core);
+        PeerNetwork network =
+                register(bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
         DirectDiskStore disk = DirectDiskStore.open(createDiskSettings(config), allocator, core);
         NodeCore nodeCore = new NodeCore(
                 config.getNodeInfo(),
@@ -93,7 +98,7 @@ final class Node {
                         lentMemory,
                         disk,
                         metadataLog,
-                        new ParityProcessor(allocator, workers, core),
+                        new ParityProcessor(allocator, workers, affinity, core),
                         new ProcfsProcessMonitor(),
                         new OperatorLog()));
         admin = nodeCore.getAdminService();
@@ -121,6 +126,7 @@ final class Node {
                 nodeCore.getSpillService(),
                 new NodeAdminHandler(admin, core, status, poolLimit),
                 allocator,
+                workers,
                 core));
         new IdleHeapTrimmer(core, admin).scheduleCheck();
     }
@@ -192,10 +198,12 @@ final class Node {
         return resource;
     }
 
-    private PeerNetwork bindNetwork(@Nullable Credentials credentials, NodeAllocator allocator) throws ConfigException {
+    private PeerNetwork bindNetwork(
+            @Nullable Credentials credentials, NodeAllocator allocator, Executor listenerExecutor)
+            throws ConfigException {
         PeerSettings settings = createPeerSettings(config);
         try {
-            return PeerNetwork.bind(config.getNodeInfo(), settings, credentials, allocator, core);
+            return PeerNetwork.bind(config.getNodeInfo(), settings, credentials, allocator, listenerExecutor);
         } catch (IOException e) {
             throw new ConfigException(
                     e.getMessage() + "; check " + Settings.NODE_PORT + " and " + Settings.NETWORK_BIND, e);

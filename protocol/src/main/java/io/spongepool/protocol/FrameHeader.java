@@ -53,7 +53,7 @@ public record FrameHeader(
         header.checkRange("length", header.length, ProtocolLimits.MAX_TRANSFER_BYTES);
         header.checkRange("offset", header.offset, Long.MAX_VALUE - header.length);
         boolean append = header.type == MessageType.APPEND;
-        int areaBytes = append ? ProtocolLimits.APPEND_AREA_BYTES : ProtocolLimits.READ_AREA_BYTES;
+        int areaBytes = append ? ProtocolLimits.MAX_WINDOW_BYTES : ProtocolLimits.READ_AREA_BYTES;
         header.checkRange("sharedOffset", header.sharedOffset, areaBytes - header.length);
         if (append && header.bodyLength != (header.hasFlag(SHARED) ? 0 : header.length)) {
             throw new ProtocolException("APPEND has bodyLength " + header.bodyLength + " but length " + header.length

@@ -8,8 +8,8 @@ public final class ProtocolVersion {
     public static final int PREAMBLE_BYTES = 8;
 
     private static final int MAGIC = 0x53504743; // "SPGC"
-    private static final int MIN_VERSION = 1;
-    private static final int MAX_VERSION = 1;
+    public static final int MIN_VERSION = 1;
+    private static final int MAX_VERSION = Boolean.getBoolean("experiment.small-window") ? 1 : 2;
 
     private ProtocolVersion() {}
 

@@ -66,12 +66,15 @@ final class AppendQueue {
         while (!sessions.isEmpty()) {
             Session session = sessions.remove();
             Append append = requireNonNull(queues.get(session)).element();
-            if (append.file().state == OwnedFile.State.APPENDING) {
+            OwnedFile file = append.file();
+            boolean concurrent = !file.writes.isEmpty();
+            if (concurrent && !canStartConcurrently(append)) {
                 continue;
             }
-            Failure failure = validateAppend(append);
-            StagingWrite write =
-                    failure != null || isApplied(append) ? null : new StagingWrite(context, ledger, append);
+            Failure failure = concurrent ? null : validateAppend(append);
+            StagingWrite write = failure != null || isApplied(append)
+                    ? null
+                    : new StagingWrite(context, ledger, append, concurrent ? append.offset() : file.length);
             if (write != null && !hasStagingSpace(session, write.getRequiredBytes(), promisedBytes)) {
                 blockedSessions.add(session);
                 promisedBytes += isOverShare(session) ? 0 : write.getRequiredBytes();
@@ -81,7 +84,8 @@ final class AppendQueue {
                 sessions.add(session);
             }
             if (write != null) {
-                write.start(applied -> onWriteComplete(append, applied));
+                file.writes.add(write);
+                write.start(() -> finishWrites(file));
             } else if (failure != null) {
                 append.fail(failure);
             } else {
@@ -127,6 +131,13 @@ final class AppendQueue {
                 && ledger.stagedBytes.get() > context.settings.getStagingBytes() * 3 / 4;
     }
 
+    private boolean canStartConcurrently(Append append) {
+        Deque<StagingWrite> writes = append.file().writes;
+        return writes.getLast().canPrecede(append)
+                && writes.stream().noneMatch(StagingWrite::hasFailed)
+                && context.environment.metadataLog().canGrow();
+    }
+
     private static boolean isApplied(Append append) {
         OwnedFile file = append.file();
         // An empty append is logged even so, because it may be the one that creates the file.
@@ -151,16 +162,30 @@ final class AppendQueue {
         return grows && !context.environment.metadataLog().canGrow() ? SessionTable.LOG_FULL : null;
     }
 
-    private void onWriteComplete(Append append, boolean applied) {
+    /** Commits the copied writes in order. A failed write also undoes those after it, once their copies have ended. */
+    private void finishWrites(OwnedFile file) {
         progress.request();
-        if (applied) {
+        Deque<StagingWrite> writes = file.writes;
+        while (!writes.isEmpty()
+                && !writes.getFirst().isCopying()
+                && !writes.getFirst().hasFailed()) {
+            StagingWrite write = writes.removeFirst();
+            write.commit();
             firstAllocationFailureNanos = Durations.NEVER;
-            flusher.onStaged(append.file());
-            append.succeed();
-        } else if (append.file().isDeleted()) {
-            append.fail(append.file().createDeletedFailure());
-        } else {
-            onAllocationFailure(append);
+            flusher.onStaged(file);
+            write.append.succeed();
+        }
+        if (writes.isEmpty() || writes.stream().anyMatch(StagingWrite::isCopying)) {
+            return;
+        }
+        while (!writes.isEmpty()) {
+            StagingWrite write = writes.removeLast();
+            write.rollBack();
+            if (file.isDeleted()) {
+                write.append.fail(file.createDeletedFailure());
+            } else {
+                onAllocationFailure(write.append);
+            }
         }
     }
 

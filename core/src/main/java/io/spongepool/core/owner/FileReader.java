@@ -4,6 +4,7 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.api.ReadMode;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.status.Metric;
@@ -21,6 +22,8 @@ final class FileReader {
     private static final int PREFETCH_GROWTH_FACTOR = 4;
     private static final int PREFETCHED_FILES_PER_OPEN = 64;
     private static final int MIN_HEAD_BYTES = 32 << 10;
+    private static final long MEMORY_PREFETCH_NANOS = 25 * Durations.MILLISECOND;
+    private static final long MIN_MEMORY_PREFETCH_BYTES = 16 << 20;
 
     /** The sequential access to one file. */
     private static final class Cursor {
@@ -153,14 +156,29 @@ final class FileReader {
         boolean fromStart = cursor.sequentialBytes == cursor.nextOffset;
         long earnedBytes = (fromStart ? Math.min(INITIAL_PREFETCH_CHUNKS * chunkBytes, getShareBytes() / 4) : 0)
                 + PREFETCH_GROWTH_FACTOR * cursor.sequentialBytes;
-        long depthBytes =
-                Math.min(Math.min(earnedBytes, getShareBytes()), MAX_PREFETCH_CHUNKS * Math.max(chunkBytes, 128 << 10));
+        long depthBytes = Math.min(Math.min(earnedBytes, getShareBytes()), getMaxDepthBytes(file.session));
         long pieceBytes = getPieceBytes();
         // The last transfer may extend beyond the depth, but not beyond the share.
         long end = cursor.nextOffset + Math.min(depthBytes, getShareBytes() - Math.min(pieceBytes, chunkBytes) + 1);
         cursor.prefetchOffset =
                 prefetchRange(file, Math.max(cursor.nextOffset, cursor.prefetchOffset), end, pieceBytes);
     }
+
+    /** Disks need a deep queue. Remote memory needs only enough to fill the link, and more would occupy memory. */
+    private long getMaxDepthBytes(Session session) {
+        long chunkBytes = context.settings.getChunkBytes();
+        long maxBytes = MAX_PREFETCH_CHUNKS * Math.max(chunkBytes, 128 << 10);
+        if (X || session.storedBytes.localDisk() + session.storedBytes.remoteDisk() > 0) {
+            return maxBytes;
+        }
+        long budgetBytes = Math.max(
+                MIN_MEMORY_PREFETCH_BYTES,
+                Durations.getBytesIn(MEMORY_PREFETCH_NANOS, context.settings.getLinkBytesPerSecond()));
+        return Math.min(
+                maxBytes, Math.max(INITIAL_PREFETCH_CHUNKS * chunkBytes, budgetBytes / Math.max(1, cursors.size())));
+    }
+
+    private static final boolean X = Boolean.getBoolean("experiment.deep-prefetch");
 
     /** Loads the transfers that start between {@code start} and {@code end}, and returns the offset reached. */
     private long prefetchRange(OwnedFile file, long start, long end, long pieceBytes) {

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnedFile {
     enum State {
         OPEN,
-        /** An append is copying into the staging slots. */
-        APPENDING,
+
         SEALED,
         DELETED
     }
@@ -34,6 +33,9 @@ final class OwnedFile {
     /** The staged chunk that takes the next append. */
     @Nullable
     Chunk tail;
+
+    /** The consecutive appends that are being copied to staging, oldest first. */
+    final Deque<StagingWrite> writes = new ArrayDeque<>(1);
 
     State state = State.OPEN;
     long length;

@@ -128,7 +128,7 @@ final class StagingFlusher {
 
     private boolean forceOldestFile(Session session) {
         for (OwnedFile file : session.bufferingFiles) {
-            if (file.state != OwnedFile.State.APPENDING) {
+            if (file.writes.isEmpty()) {
                 file.closeTail();
                 file.flushOffset = file.length;
                 classifyFile(file);

@@ -11,7 +11,6 @@ import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Copies one append into the file's tail slot and new staging slots, and logs it. It applies fully or not at all. */
 final class StagingWrite {
@@ -34,28 +33,37 @@ final class StagingWrite {
 
     private final NodeContext context;
     private final CopyLedger ledger;
-    private final Append append;
+    final Append append;
     private final OwnedFile file;
+    private final long startOffset;
     private final int tailBytes;
+    /** Whether the last slot takes no later append. */
+    private final boolean closesTail;
+
     private final List<Piece> pieces = new ArrayList<>(2);
     private long requiredBytes;
     private int pendingCount;
+    private boolean allocationFailed;
 
-    /** Plans the part of {@code append} that lies beyond the file's length. */
-    StagingWrite(NodeContext context, CopyLedger ledger, Append append) {
+    /** Plans the part of {@code append} from {@code startOffset}, which is the end of the file or of its last write. */
+    StagingWrite(NodeContext context, CopyLedger ledger, Append append, long startOffset) {
         this.context = context;
         this.ledger = ledger;
         this.append = append;
         this.file = append.file();
-        int remaining = (int) (append.getEndOffset() - file.length);
-        Chunk tail = file.tail;
+        this.startOffset = startOffset;
+        int remaining = (int) (append.getEndOffset() - startOffset);
+        int chunkBytes = context.settings.getChunkBytes();
+        // This aligns the chunks of a long file with its appends, which can then be copied concurrently.
+        this.closesTail = append.seal() || (remaining >= chunkBytes && append.getEndOffset() % chunkBytes == 0);
+        Chunk tail = startOffset == file.length ? file.tail : null;
         this.tailBytes =
                 tail == null ? 0 : Math.min(remaining, tail.getStagingSlot().capacity() - tail.length);
         remaining -= tailBytes;
         int slotBytes = chooseSlotBytes();
         while (remaining > 0) {
             int length = Math.min(remaining, slotBytes);
-            Piece piece = new Piece(length, append.seal() ? ChunkStore.getSlotBytes(length) : slotBytes);
+            Piece piece = new Piece(length, closesTail ? ChunkStore.getSlotBytes(length) : slotBytes);
             pieces.add(piece);
             requiredBytes += piece.capacity;
             remaining -= length;
@@ -66,18 +74,38 @@ final class StagingWrite {
         return requiredBytes;
     }
 
-    /** Starts the copies. {@code onComplete} receives false if tmpfs had no room or the file was deleted. */
-    void start(Consumer<Boolean> onComplete) {
+    /** Returns whether {@code next} can be copied before this write has ended. */
+    boolean canPrecede(Append next) {
+        return !X
+                && closesTail
+                && !append.seal()
+                && next.offset() == append.getEndOffset()
+                && next.data().length() > 0;
+    }
+
+    private static final boolean X = Boolean.getBoolean("experiment.serial-appends");
+
+    boolean isCopying() {
+        return pendingCount > 0;
+    }
+
+    /** Returns whether tmpfs had no room or the file was deleted. */
+    boolean hasFailed() {
+        return allocationFailed || file.isDeleted();
+    }
+
+    /** Starts the copies. After {@code onComplete}, call {@link #commit} or {@link #rollBack}. */
+    void start(Runnable onComplete) {
         MemoryStore memory = context.environment.localMemory();
-        file.state = OwnedFile.State.APPENDING;
+
         ledger.chargeStaging(file.session, requiredBytes);
         pendingCount = pieces.size() + 1;
         Runnable onCopied = () -> {
             if (--pendingCount == 0) {
-                onComplete.accept(finish());
+                onComplete.run();
             }
         };
-        int start = (int) (file.length - append.offset());
+        int start = (int) (startOffset - append.offset());
         int position = start + tailBytes;
         for (Piece piece : pieces) {
             memory.write(
@@ -88,7 +116,10 @@ final class StagingWrite {
                                 piece.address = address;
                                 onCopied.run();
                             },
-                            failure -> onCopied.run()));
+                            failure -> {
+                                allocationFailed = true;
+                                onCopied.run();
+                            }));
             position += piece.length;
         }
         if (tailBytes > 0) {
@@ -111,20 +142,7 @@ final class StagingWrite {
         return ChunkStore.getSlotBytes((int) Math.min(settings.getChunkBytes(), bytes));
     }
 
-    private boolean finish() {
-        boolean complete = !file.isDeleted();
-        for (Piece piece : pieces) {
-            complete &= piece.address != UNALLOCATED;
-        }
-        if (complete) {
-            commit();
-        } else {
-            rollBack();
-        }
-        return complete;
-    }
-
-    private void commit() {
+    void commit() {
         List<Chunk> changedChunks = new ArrayList<>(pieces.size() + 1);
         context.metrics.add(Metric.APPENDED_BYTES_TOTAL, append.getEndOffset() - file.length);
         if (tailBytes > 0) {
@@ -143,27 +161,24 @@ final class StagingWrite {
             file.length += piece.length;
             changedChunks.add(chunk);
         }
-        if (append.seal()
+        if (closesTail
                 || (file.tail != null
                         && file.tail.length == file.tail.getStagingSlot().capacity())) {
             file.closeTail();
         }
-        file.state = append.seal() ? OwnedFile.State.SEALED : OwnedFile.State.OPEN;
         if (append.seal()) {
+            file.state = OwnedFile.State.SEALED;
             file.session.unreadFiles.add(file);
         }
         context.appendRecord(file.toRecord(changedChunks));
     }
 
-    private void rollBack() {
+    void rollBack() {
         for (Piece piece : pieces) {
             if (piece.address != UNALLOCATED) {
                 context.environment.localMemory().free(piece.address, piece.capacity);
             }
         }
         ledger.chargeStaging(file.session, -requiredBytes);
-        if (!file.isDeleted()) {
-            file.state = OwnedFile.State.OPEN;
-        }
     }
 }

@@ -12,6 +12,7 @@ import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.SessionRequest;
 import io.spongepool.protocol.WireText;
@@ -41,7 +42,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     ClientConnection(Channel channel, ClientIdentity client, ServerContext server) {
         this.client = client;
         this.server = server;
-        replies = new ReplyWriter(channel);
+        replies = new ReplyWriter(channel, server.workers());
         session = new SessionHandler(client, server, replies);
         decoder = new RequestDecoder(channel.alloc(), this::onRequest);
         channel.config().setRecvByteBufAllocator(decoder);
@@ -165,7 +166,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             throw new ProtocolException("The connection already has shared memory");
         }
         try {
-            sharedMemory = new SharedMemory(server.sharedMemoryDirectory());
+            sharedMemory = new SharedMemory(
+                    server.sharedMemoryDirectory(), ProtocolLimits.getWindowBytes(decoder.getVersion()));
             replies.sendSuccess(request, StandardCharsets.UTF_8.encode(sharedMemory.getPathPrefix()));
         } catch (IOException e) {
             replies.sendError(request, ErrorCode.NO_SPACE, "Cannot create shared memory: " + e.getMessage());

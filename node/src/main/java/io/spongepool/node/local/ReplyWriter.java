@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.storage.PayloadWorkers;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
@@ -15,6 +16,8 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyWriter {
     private final Channel channel;
+    private final Executor workers;
+    private final AtomicInteger queuedReadCount = new AtomicInteger();
     private int pendingCount;
     private int pendingAppendBytes;
     private int pendingReadBytes;
+    private boolean flushScheduled;
 
-    ReplyWriter(Channel channel) {
+    ReplyWriter(Channel channel, Executor workers) {
+        this.workers = workers;
         this.channel = channel;
     }
 
@@ -35,9 +42,10 @@ final class ReplyWriter {
     void admitRequest(FrameHeader request) throws ProtocolException {
         chargeWindow(request, 1);
         if (pendingCount > ProtocolLimits.MAX_PENDING_REQUESTS
-                || Math.max(pendingAppendBytes, pendingReadBytes) > ProtocolLimits.WINDOW_BYTES) {
-            throw new ProtocolException("Unanswered requests exceed the window of "
-                    + ProtocolLimits.MAX_PENDING_REQUESTS + " requests or " + ProtocolLimits.WINDOW_BYTES + " bytes");
+                || Math.max(pendingAppendBytes, pendingReadBytes) > ProtocolLimits.MAX_WINDOW_BYTES) {
+            throw new ProtocolException(
+                    "Unanswered requests exceed the window of " + ProtocolLimits.MAX_PENDING_REQUESTS + " requests or "
+                            + ProtocolLimits.MAX_WINDOW_BYTES + " bytes");
         }
     }
 
@@ -68,26 +76,41 @@ final class ReplyWriter {
     /** Copies and releases {@code parts}, so that a client that stops reading pins no chunk. */
     void sendFileBytes(FrameHeader request, List<Payload> parts, @Nullable SharedMemory sharedMemory) {
         // Always queued: the caller is the core executor, which the copy must not delay.
+        queuedReadCount.incrementAndGet();
         enqueueTask(() -> {
-            try {
-                if (sharedMemory != null
-                        && sharedMemory.copyToReadArea(parts, request.sharedOffset(), request.length())) {
-                    writeReply(request, MessageType.SUCCESS, FrameHeader.SHARED, Unpooled.EMPTY_BUFFER);
-                } else {
-                    ByteBuf body = channel.alloc().directBuffer(request.length());
-                    parts.forEach(
-                            part -> body.writeBytes(BufferPayload.unwrap(part).slice()));
-                    writeReply(request, MessageType.SUCCESS, 0, body);
-                }
-            } finally {
-                parts.forEach(Payload::release);
+            boolean backlog = queuedReadCount.decrementAndGet() > 0 && !X;
+            Runnable copy = sharedMemory == null
+                    ? null
+                    : sharedMemory.prepareReadCopy(parts, request.sharedOffset(), request.length());
+            if (copy == null) {
+                writeFileBytes(request, parts);
+                return;
             }
+            // One thread copies more slowly than a task reads.
+            PayloadWorkers.runTask(backlog ? workers : Runnable::run, request.length(), () -> {
+                copy.run();
+                parts.forEach(Payload::release);
+                sendReply(request, MessageType.SUCCESS, FrameHeader.SHARED, Unpooled.EMPTY_BUFFER);
+            });
         });
+    }
+
+    private static final boolean X = Boolean.getBoolean("experiment.serial-reads");
+
+    private void writeFileBytes(FrameHeader request, List<Payload> parts) {
+        try {
+            ByteBuf body = channel.alloc().directBuffer(request.length());
+            parts.forEach(part -> body.writeBytes(BufferPayload.unwrap(part).slice()));
+            writeReply(request, MessageType.SUCCESS, 0, body);
+        } finally {
+            parts.forEach(Payload::release);
+        }
     }
 
     /** Reports a violation of the protocol and closes the connection. */
     void rejectConnection(String message) {
         var unused = writeFrame(MessageType.ERROR, ErrorCode.PROTOCOL_VIOLATION.getCode(), 0, encodeText(message));
+        channel.flush();
         closeConnection();
     }
 
@@ -124,7 +147,15 @@ final class ReplyWriter {
                 .writeBytes(
                         header.encode(ByteBuffer.allocate(FrameHeader.BYTES)).flip());
         var unused = channel.write(headerBytes, channel.voidPromise());
-        return channel.writeAndFlush(body);
+        if (!flushScheduled) {
+            // The replies that are already queued share one system call.
+            flushScheduled = true;
+            enqueueTask(() -> {
+                flushScheduled = false;
+                channel.flush();
+            });
+        }
+        return channel.write(body);
     }
 
     private static ByteBuf encodeText(String text) {

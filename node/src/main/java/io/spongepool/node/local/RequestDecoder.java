@@ -30,6 +30,7 @@ final class RequestDecoder extends DefaultMaxMessagesRecvByteBufAllocator {
     private @Nullable FrameHeader header;
     private ByteBuf body = Unpooled.EMPTY_BUFFER;
     private boolean receivingIntoBody;
+    private int version;
 
     RequestDecoder(ByteBufAllocator allocator, Listener listener) {
         super(MAX_READS_PER_EVENT);
@@ -56,6 +57,11 @@ final class RequestDecoder extends DefaultMaxMessagesRecvByteBufAllocator {
                 listener.onRequest(completeHeader, completeBody);
             }
         }
+    }
+
+    /** Returns the negotiated protocol version, which is known before the first request. */
+    int getVersion() {
+        return version;
     }
 
     /** Releases the body of an incomplete request. */
@@ -90,7 +96,7 @@ final class RequestDecoder extends DefaultMaxMessagesRecvByteBufAllocator {
             return;
         }
         if (headerBytes.flip().remaining() == ProtocolVersion.PREAMBLE_BYTES) {
-            ProtocolVersion.negotiateVersion(headerBytes);
+            version = ProtocolVersion.negotiateVersion(headerBytes);
         } else {
             FrameHeader decoded = FrameHeader.decode(headerBytes);
             if (decoded.type().isReply()) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,19 +43,19 @@ final class SharedMemory implements AutoCloseable {
     private final NativeFile readFile;
     private final MemoryMapping readArea;
 
-    /** The connection and each payload keep the descriptors open. */
+    /** The connection, each payload and each copy keep the descriptors and the mapping open. */
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     private int allocatedReadBytes;
     private boolean closed;
 
-    SharedMemory(Path directory) throws IOException {
+    SharedMemory(Path directory, int appendAreaBytes) throws IOException {
         pathPrefix = directory.resolve(UUID.randomUUID().toString()).toString();
         appendPath = Path.of(pathPrefix + ".append");
         readPath = Path.of(pathPrefix + ".read");
         try {
             appendFile = createFile(appendPath, "rw-rw-rw-", openFiles);
-            appendFile.allocateRange(0, ProtocolLimits.APPEND_AREA_BYTES);
+            appendFile.allocateRange(0, appendAreaBytes);
             readFile = createFile(readPath, "r--r--r--", openFiles);
             readFile.setLength(ProtocolLimits.READ_AREA_BYTES);
             readArea = MemoryMapping.mapFile(readFile, ProtocolLimits.READ_AREA_BYTES);
@@ -97,38 +98,45 @@ final class SharedMemory implements AutoCloseable {
         return new AppendRange(offset, length);
     }
 
-    /** Borrows {@code parts}. Returns false if the tmpfs has no room for the range or the connection has ended. */
-    boolean copyToReadArea(List<Payload> parts, int offset, int length) {
+    /**
+     * Returns a task that copies the borrowed {@code parts} to the read area, and must be run once, on any thread. Returns null if the tmpfs has no room for the range or the connection has ended.
+     */
+    @Nullable
+    Runnable prepareReadCopy(List<Payload> parts, int offset, int length) {
         if (closed) {
-            return false;
+            return null;
         }
         if (offset + length > allocatedReadBytes) {
             int endOffset = (offset + length + ALLOCATION_STEP_BYTES - 1) & -ALLOCATION_STEP_BYTES;
             try {
                 readFile.allocateRange(allocatedReadBytes, endOffset - allocatedReadBytes);
             } catch (IOException e) {
-                return false;
+                return null;
             }
             allocatedReadBytes = endOffset;
         }
-        int partOffset = offset;
-        for (Payload part : parts) {
-            ((CopyablePayload) part).copyTo(readArea.slice(partOffset, part.length()));
-            partOffset += part.length();
-        }
-        return true;
+        referenceCount.incrementAndGet();
+        return () -> {
+            int partOffset = offset;
+            for (Payload part : parts) {
+                ((CopyablePayload) part).copyTo(readArea.slice(partOffset, part.length()));
+                partOffset += part.length();
+            }
+            releaseReference();
+        };
     }
 
     @Override
     public void close() {
         closed = true;
         unlinkFiles();
-        readArea.close();
+
         releaseReference();
     }
 
     private void releaseReference() {
         if (referenceCount.decrementAndGet() == 0) {
+            readArea.close();
             openFiles.forEach(NativeFile::close);
         }
     }

@@ -26,26 +26,33 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     private final SlotAllocator allocator;
     private final PinTable pins;
     private final Executor workers;
+    /** Runs the copies to resident slots, which do not block. */
+    private final Executor copyExecutor;
+
     private final Executor core;
     private final AtomicInteger pendingWriteCount = new AtomicInteger();
 
-    MappedMemoryStore(SegmentSource source, Duration idleInterval, Executor workers, Executor core) throws IOException {
+    MappedMemoryStore(
+            SegmentSource source, Duration idleInterval, Executor workers, Executor copyExecutor, Executor core)
+            throws IOException {
         this.segments = new SegmentTable(source);
         this.allocator = new SlotAllocator(segments, idleInterval);
         this.pins = new PinTable(allocator::freeSlot);
         this.workers = workers;
+        this.copyExecutor = copyExecutor;
         this.core = core;
     }
 
     /** Opens the store in the tmpfs directory {@code memoryDirectory}, whose contents outlive the process. */
     public static MappedMemoryStore openLocal(Path memoryDirectory, Executor workers, Executor core)
             throws IOException {
-        return new MappedMemoryStore(new TmpfsSegmentSource(memoryDirectory), IDLE_INTERVAL, workers, core);
+        return new MappedMemoryStore(new TmpfsSegmentSource(memoryDirectory), IDLE_INTERVAL, workers, workers, core);
     }
 
     /** Opens a store in anonymous memory, which the kernel frees when the process ends. */
-    public static MappedMemoryStore openLent(Executor workers, Executor core) throws IOException {
-        return new MappedMemoryStore(index -> new AnonymousSegment(), IDLE_INTERVAL, workers, core);
+    public static MappedMemoryStore openLent(Executor workers, Executor copyExecutor, Executor core)
+            throws IOException {
+        return new MappedMemoryStore(index -> new AnonymousSegment(), IDLE_INTERVAL, workers, copyExecutor, core);
     }
 
     @Override
@@ -53,29 +60,28 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
         if (!isValidCapacity(capacity) || data.length() > capacity) {
             throw new IllegalArgumentException("Invalid capacity " + capacity + " for " + data.length() + " bytes");
         }
-        long spareAddress = data.length() <= PayloadWorkers.MAX_INLINE_BYTES
-                ? allocator.allocateSpareSlot(capacity)
-                : BuddySet.NONE;
+        pendingWriteCount.incrementAndGet();
+        long spareAddress = allocator.allocateSpareSlot(capacity);
         if (spareAddress != BuddySet.NONE) {
-            copyAndRelease(data, spareAddress);
-            core.execute(() -> callback.onSuccess(spareAddress));
+            PayloadWorkers.runTask(copyExecutor, data.length(), () -> completeWrite(data, spareAddress, callback));
             return;
         }
-        pendingWriteCount.incrementAndGet();
         workers.execute(() -> {
-            Runnable completion;
             try {
-                long address = allocator.allocateSlot(capacity);
-                copyAndRelease(data, address);
-                completion = () -> callback.onSuccess(address);
+                completeWrite(data, allocator.allocateSlot(capacity), callback);
             } catch (IOException e) {
                 data.release();
-                completion = () -> callback.onFailure(new Failure(
-                        Failure.Kind.NO_SPACE, "Cannot allocate " + capacity + " bytes of memory: " + e.getMessage()));
+                pendingWriteCount.decrementAndGet();
+                core.execute(() -> callback.onFailure(new Failure(
+                        Failure.Kind.NO_SPACE, "Cannot allocate " + capacity + " bytes of memory: " + e.getMessage())));
             }
-            pendingWriteCount.decrementAndGet();
-            core.execute(completion);
         });
+    }
+
+    private void completeWrite(Payload data, long address, Callback<Long> callback) {
+        copyAndRelease(data, address);
+        pendingWriteCount.decrementAndGet();
+        core.execute(() -> callback.onSuccess(address));
     }
 
     @Override

@@ -23,17 +23,19 @@ public final class ParityProcessor implements PayloadProcessor {
 
     private final ByteBufAllocator allocator;
     private final Executor workers;
+    private final Executor checksumExecutor;
     private final Executor core;
 
-    public ParityProcessor(ByteBufAllocator allocator, Executor workers, Executor core) {
+    public ParityProcessor(ByteBufAllocator allocator, Executor workers, Executor checksumExecutor, Executor core) {
         this.allocator = allocator;
         this.workers = workers;
+        this.checksumExecutor = checksumExecutor;
         this.core = core;
     }
 
     @Override
     public void computeChecksum(Payload data, IntConsumer callback) {
-        PayloadWorkers.runTask(workers, data.length(), () -> {
+        PayloadWorkers.runTask(checksumExecutor, data.length(), () -> {
             int checksum = computeCrc(data);
             data.release();
             core.execute(() -> callback.accept(checksum));

@@ -20,15 +20,19 @@ class SharedMemoryTest {
         List<Payload> parts = List.of(new BufferPayload(Unpooled.wrappedBuffer(new byte[] {7})));
         try (TestMount mount = TestMount.mountTmpfs(mountPoint, 8 << 20)) {
             Path directory = SharedMemory.prepareDirectory(mount.getPath());
-            try (SharedMemory memory = new SharedMemory(directory)) {
+            Runnable lateCopy;
+            try (SharedMemory memory = new SharedMemory(directory, 4 << 20)) {
                 Path filler = mount.fillFreeSpace();
-                assertThatThrownBy(() -> new SharedMemory(directory)).hasMessageContaining("fallocate failed");
-                assertThat(memory.copyToReadArea(parts, 0, 1)).isFalse();
+                assertThatThrownBy(() -> new SharedMemory(directory, 4 << 20)).hasMessageContaining("fallocate failed");
+                assertThat(memory.prepareReadCopy(parts, 0, 1)).isNull();
                 Files.delete(filler);
-                assertThat(memory.copyToReadArea(parts, 0, 1)).isTrue();
+                memory.prepareReadCopy(parts, 0, 1).run();
+                lateCopy = memory.prepareReadCopy(parts, 1, 1);
                 assertThat(Files.readAllBytes(Path.of(memory.getPathPrefix() + ".read"))[0])
                         .isEqualTo((byte) 7);
             }
+            // A copy on a worker can outlast the connection.
+            lateCopy.run();
             assertThat(directory).isEmptyDirectory();
             assertThat(mount.getUsedBytes()).isZero();
         }

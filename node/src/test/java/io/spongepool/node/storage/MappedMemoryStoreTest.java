@@ -187,7 +187,7 @@ class MappedMemoryStoreTest {
 
     private void openStore(boolean lent, Duration idleInterval) throws IOException {
         SegmentSource source = lent ? index -> new AnonymousSegment() : new TmpfsSegmentSource(directory);
-        store = new MappedMemoryStore(source, idleInterval, driver.workers, driver.core);
+        store = new MappedMemoryStore(source, idleInterval, driver.workers, driver.workers, driver.core);
         store.finishRestore();
     }
 

@@ -18,7 +18,8 @@ class ParityProcessorTest {
     @ValueSource(strings = {"1", "1048576", "5 1", "8191 8192 8193", "1048576 1048576 70001 3", "4194304 100"})
     void matchesBytewiseParityAndChecksums(String lengths) {
         try (StoreDriver driver = new StoreDriver()) {
-            ParityProcessor processor = new ParityProcessor(driver.allocator, driver.workers, driver.core);
+            ParityProcessor processor =
+                    new ParityProcessor(driver.allocator, driver.workers, driver.workers, driver.core);
             List<byte[]> inputs = new ArrayList<>();
             for (String length : lengths.split(" ", -1)) {
                 inputs.add(StoreDriver.createBytes(Integer.parseInt(length), inputs.size()));

@@ -59,7 +59,7 @@ final class StorageBenchmark {
         };
         SegmentSource source = kind.equals("anonymous") ? index -> new AnonymousSegment() : unlinkedFiles;
         try (MappedMemoryStore store =
-                new MappedMemoryStore(source, Duration.ofHours(1), driver.workers, driver.core)) {
+                new MappedMemoryStore(source, Duration.ofHours(1), driver.workers, driver.workers, driver.core)) {
             store.finishRestore();
             long[] addresses = new long[count];
             for (String phase : List.of("first touch", "reuse")) {
@@ -106,7 +106,7 @@ final class StorageBenchmark {
         List<Payload> chunks = Stream.generate(() -> driver.createPayload(StoreDriver.createBytes(MIB, 1)))
                 .limit(8L * stripeCount)
                 .toList();
-        ParityProcessor processor = new ParityProcessor(driver.allocator, Runnable::run, driver.core);
+        ParityProcessor processor = new ParityProcessor(driver.allocator, Runnable::run, Runnable::run, driver.core);
         for (int round = 0; round < 4; round++) {
             measurePhase(
                     "checksum",
