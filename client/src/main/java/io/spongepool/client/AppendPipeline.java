@@ -13,6 +13,9 @@ final class AppendPipeline implements BufferPool.Holder {
     /** Sizes double from here, so that the node copies the start of a short file while the task produces the rest. */
     private static final int INITIAL_APPEND_BYTES = 256 << 10;
 
+    /** Small appends are sent together, which saves system calls and wake-ups of the node. */
+    private static final int MIN_BATCH_BYTES = Boolean.getBoolean("experiment.no-batch") ? 0 : 256 << 10;
+
     private final SpillFile file;
     private final SpillSession session;
     private final NodeConnection connection;
@@ -36,7 +39,7 @@ final class AppendPipeline implements BufferPool.Holder {
     void writeBytes(byte[] array, int index, int length) throws IOException {
         checkWritable();
         for (int endIndex = index + length; index < endIndex; ) {
-            ByteBuffer target = awaitBuffer();
+            ByteBuffer target = awaitBuffer(endIndex - index);
             int count = Math.min(endIndex - index, BlockFormat.getRemainingPayloadBytes(file.endOffset));
             target.put(getBufferedBytes(), array, index, count);
             checksum.update(array, index, count);
@@ -49,7 +52,7 @@ final class AppendPipeline implements BufferPool.Holder {
     void writeBytes(ByteBuffer source) throws IOException {
         checkWritable();
         for (int limit = source.limit(); source.hasRemaining(); ) {
-            ByteBuffer target = awaitBuffer();
+            ByteBuffer target = awaitBuffer(source.remaining());
             int count = Math.min(source.remaining(), BlockFormat.getRemainingPayloadBytes(file.endOffset));
             target.put(getBufferedBytes(), source, source.position(), count);
             checksum.update(source.limit(source.position() + count));
@@ -108,16 +111,18 @@ final class AppendPipeline implements BufferPool.Holder {
             session.blockFormat.startChecksum(checksum, file.id, file.endOffset);
             if (file.endOffset == bufferEndOffset) {
                 awaitSubmission(0);
-                connection.awaitSent();
+                if (connection.getUnsentTransferBytes() >= MIN_BATCH_BYTES) {
+                    connection.awaitSent();
+                }
                 checkWritable();
             }
         }
     }
 
-    /** Returns a buffer with room for the rest of the current block. */
-    private ByteBuffer awaitBuffer() throws IOException {
+    /** Returns a buffer with room for the rest of the current block. The caller has {@code callBytes} left to write. */
+    private ByteBuffer awaitBuffer(int callBytes) throws IOException {
         while (currentBuffer == null || file.endOffset == bufferEndOffset) {
-            if (!trySubmitAppend(0) || !tryAllocateBuffer()) {
+            if (!trySubmitAppend(0) || !tryAllocateBuffer(callBytes)) {
                 connection.awaitProgress();
                 checkWritable();
             }
@@ -125,11 +130,12 @@ final class AppendPipeline implements BufferPool.Holder {
         return currentBuffer.bytes;
     }
 
-    private boolean tryAllocateBuffer() {
+    private boolean tryAllocateBuffer(int callBytes) {
         file.bufferHolders.add(this);
         // Evicted writers count too; otherwise each eviction would enlarge the buffers and so cause the next one.
-        int maxBytes = Math.min(
-                session.appendPool.registerHolder(this, session.openWriterCount), ProtocolLimits.MAX_TRANSFER_BYTES);
+        int shareBytes = session.appendPool.registerHolder(this, session.openWriterCount);
+        // A buffer that this call fills is not held between calls, so it may exceed the share.
+        int maxBytes = Math.min(Math.max(shareBytes, callBytes), ProtocolLimits.MAX_TRANSFER_BYTES);
         int size = Integer.highestOneBit((int)
                 Math.max(BlockFormat.BLOCK_BYTES, Math.min(maxBytes, Math.max(INITIAL_APPEND_BYTES, file.endOffset))));
         // Waiting for the window before filling keeps a single stream within the shared part of the pool.
@@ -139,8 +145,10 @@ final class AppendPipeline implements BufferPool.Holder {
         do {
             currentBuffer = session.appendPool.allocateBuffer(size);
         } while (currentBuffer == null && session.appendPool.evictHolder(this));
-        // An aligned end is a block boundary, and keeps appends from spanning the node's chunks.
-        bufferEndOffset = (file.endOffset + size) & -size;
+        // The second bound keeps large appends from spanning the node's chunks.
+        bufferEndOffset = Math.min(
+                (file.endOffset + size) & -BlockFormat.BLOCK_BYTES,
+                (file.endOffset + ProtocolLimits.MAX_TRANSFER_BYTES) & -ProtocolLimits.MAX_TRANSFER_BYTES);
         return currentBuffer != null;
     }
 

@@ -50,6 +50,7 @@ final class FrameChannel implements Closeable {
             .put(ProtocolVersion.encodePreamble())
             .flip();
     private ByteBuffer outputBody = Request.EMPTY_BODY;
+    private int unsentTransferBytes;
     private boolean negotiated;
     private @Nullable FrameHeader inputHeader;
     private ByteBuffer inputBody = Request.EMPTY_BODY;
@@ -72,6 +73,12 @@ final class FrameChannel implements Closeable {
 
     void enqueueRequest(Request request) {
         unsentRequests.add(request);
+        unsentTransferBytes += request.length;
+    }
+
+    /** Returns the file bytes of the queued requests. */
+    int getUnsentTransferBytes() {
+        return unsentTransferBytes;
     }
 
     boolean hasUnsentBytes() {
@@ -86,6 +93,7 @@ final class FrameChannel implements Closeable {
                     && !unsentRequests.isEmpty()
                     && outputHeaders.remaining() >= FrameHeader.BYTES) {
                 Request request = unsentRequests.remove();
+                unsentTransferBytes -= request.length;
                 request.createHeader().encode(outputHeaders);
                 outputBody = request.sliceBody();
             }

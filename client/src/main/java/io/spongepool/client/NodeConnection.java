@@ -91,6 +91,10 @@ final class NodeConnection implements FrameChannel.Listener {
         return windowBytes;
     }
 
+    int getUnsentTransferBytes() {
+        return channel == null ? 0 : channel.getUnsentTransferBytes();
+    }
+
     long getBlockedNanos() {
         return blockedNanos;
     }

@@ -14,8 +14,8 @@ import java.util.List;
 
 /** Copies one append into the file's tail slot and new staging slots, and logs it. It applies fully or not at all. */
 final class StagingWrite {
-    /** Smaller slots would let more files share staging, but each chunk costs a message and metadata. */
-    private static final int MIN_SHARED_SLOT_BYTES = 64 << 10;
+    /** Below this size, narrower stripes cost less than the messages and metadata of more chunks. */
+    private static final int EFFICIENT_SLOT_BYTES = 64 << 10;
 
     private static final int SLOT_GROWTH_FACTOR = 64;
     private static final long UNALLOCATED = -1;
@@ -134,9 +134,11 @@ final class StagingWrite {
     /** Short files get small slots, and so do many open files, which then still fill stripes of several chunks. */
     private int chooseSlotBytes() {
         CoreSettings settings = context.settings;
-        long shareBytes =
-                ledger.getStagingShareBytes() / ((file.session.bufferingFiles.size() + 1L) * settings.getStripeWidth());
-        long bytes = Math.min(Math.max(MIN_SHARED_SLOT_BYTES, shareBytes), SLOT_GROWTH_FACTOR * append.getEndOffset());
+        long shareBytes = ledger.getStagingShareBytes() / (file.session.bufferingFiles.size() + 1L);
+        // The open slots must fit in staging together. Otherwise each is flushed when it is nearly empty.
+        long minBytes = Math.min(EFFICIENT_SLOT_BYTES, Long.highestOneBit(shareBytes * 2 / 3));
+        long bytes = Math.max(minBytes, shareBytes / settings.getStripeWidth());
+        bytes = Math.min(bytes, SLOT_GROWTH_FACTOR * append.getEndOffset());
         // Bounds the chunk count of one log record.
         bytes = Math.max(bytes, append.data().length() / 256);
         return ChunkStore.getSlotBytes((int) Math.min(settings.getChunkBytes(), bytes));
