@@ -144,12 +144,17 @@ final class AppendPipeline implements BufferPool.Holder {
         }
         do {
             currentBuffer = session.appendPool.allocateBuffer(size);
-        } while (currentBuffer == null && session.appendPool.evictHolder(this));
+        } while (currentBuffer == null && isWindowMostlyFree() && session.appendPool.evictHolder(this));
         // The second bound keeps large appends from spanning the node's chunks.
         bufferEndOffset = Math.min(
                 (file.endOffset + size) & -BlockFormat.BLOCK_BYTES,
                 (file.endOffset + ProtocolLimits.MAX_TRANSFER_BYTES) & -ProtocolLimits.MAX_TRANSFER_BYTES);
         return currentBuffer != null;
+    }
+
+    /** Otherwise replies will free buffers, and an eviction would only split other writers' appends. */
+    private boolean isWindowMostlyFree() {
+        return connection.hasWindow(MessageType.APPEND, connection.getWindowBytes() / 4 * 3);
     }
 
     private void awaitAppends(int flags) throws IOException {

@@ -2,6 +2,7 @@ package io.spongepool.core.owner;
 
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.common.Trigger;
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 
 /** Accounts for every copy of this owner's chunks, commits new locations and frees old ones. */
 final class CopyLedger {
+    /** The deletes of many small files then share messages. */
+    private static final long DELETE_INTERVAL_NANOS = 10 * Durations.MILLISECOND;
+
     final ByteCounter stagedBytes = new ByteCounter("staging");
 
     /** Stripe members whose copy is missing or corrupt. */
@@ -31,11 +35,12 @@ final class CopyLedger {
     private final HolderTable holders;
     private final OwnerIdentity identity;
     private final Trigger progress;
-    private final Trigger deleteFlush;
+
     private final List<RemoteHolder> holdersWithDeletes = new ArrayList<>();
     private final Set<Session> stagingSessions = new LinkedHashSet<>();
     private TierBytes placedBytes = TierBytes.ZERO;
     private int unansweredDeleteCount;
+    private long lastDeleteNanos = Durations.NEVER;
 
     CopyLedger(NodeContext context, Capacity capacity, HolderTable holders, OwnerIdentity identity, Trigger progress) {
         this.context = context;
@@ -43,7 +48,6 @@ final class CopyLedger {
         this.holders = holders;
         this.identity = identity;
         this.progress = progress;
-        this.deleteFlush = new Trigger(context.environment.scheduler(), this::sendDeletes);
     }
 
     TierBytes getPlacedBytes() {
@@ -134,11 +138,14 @@ final class CopyLedger {
     void deleteRemoteCopy(RemoteHolder holder, long sequence) {
         holder.unresolvedSequences.remove(sequence);
         holder.unreconciled = true;
+        if (holdersWithDeletes.isEmpty()) {
+            context.schedule(
+                    Math.max(0, lastDeleteNanos + DELETE_INTERVAL_NANOS - context.getNanos()), this::sendDeletes);
+        }
         if (holder.pendingDeletes.isEmpty()) {
             holdersWithDeletes.add(holder);
         }
         holder.pendingDeletes.add(sequence);
-        deleteFlush.request();
     }
 
     /** Marks a chunk for repair, unless it has moved away from {@code location} in the meantime. */
@@ -204,6 +211,7 @@ final class CopyLedger {
     }
 
     private void sendDeletes() {
+        lastDeleteNanos = context.getNanos();
         for (RemoteHolder holder : holdersWithDeletes) {
             List<Long> sequences = holder.pendingDeletes;
             for (int start = 0; start < sequences.size(); start += PeerMessage.MAX_SEQUENCE_COUNT) {

@@ -88,6 +88,7 @@ final class FileReader {
         }
         if (end == file.length) {
             cursors.remove(file);
+            file.session.finishedReadingFile = true;
         }
     }
 
@@ -209,13 +210,15 @@ final class FileReader {
         Set<OwnedFile> files = openedFile.session.unreadFiles;
         files.remove(openedFile);
         long budgetBytes = context.settings.getReadBufferBytes() / 4;
-        if (cache.getUsedBytes() >= budgetBytes) {
-            return;
-        }
+        // A task that reads one file after another needs few of them at a time.
+        int sharerCount = openedFile.session.finishedReadingFile ? 1 : files.size() + cursors.size() + 1;
+        openedFile.session.finishedReadingFile = false;
         long headBytes = Math.min(
                 INITIAL_PREFETCH_CHUNKS * (long) context.settings.getChunkBytes(),
-                Long.highestOneBit(Math.max(MIN_HEAD_BYTES, budgetBytes / (files.size() + cursors.size() + 1))));
-        for (int count = 0; count < PREFETCHED_FILES_PER_OPEN && !files.isEmpty(); count++) {
+                Long.highestOneBit(Math.max(MIN_HEAD_BYTES, budgetBytes / sharerCount)));
+        for (int count = 0;
+                count < PREFETCHED_FILES_PER_OPEN && !files.isEmpty() && cache.getUsedBytes() < budgetBytes;
+                count++) {
             OwnedFile file = files.iterator().next();
             files.remove(file);
             prefetchRange(file, 0, headBytes, headBytes);

@@ -39,6 +39,9 @@ final class Session {
 
     TierBytes writtenBytes = TierBytes.ZERO;
     TierBytes storedBytes = TierBytes.ZERO;
+    /** Whether a file was read to its end since the last one was opened, which a merge does not do. */
+    boolean finishedReadingFile;
+
     boolean attached;
     long detachNanos;
 
