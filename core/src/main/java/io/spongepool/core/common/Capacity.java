@@ -17,6 +17,9 @@ public final class Capacity {
     /** Lent memory here, and remote memory of this node's sessions, that this node's disks must be able to take. */
     public final ByteCounter backing = new ByteCounter("disk backing");
 
+    /** Other nodes' unfinished writes to this node's disks. */
+    public final ByteCounter inboundDiskQueue = new ByteCounter("inbound disk queue");
+
     private final NodeContext context;
     private final DiskStore disk;
     private long poolLimitBytes;

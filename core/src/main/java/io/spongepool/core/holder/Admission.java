@@ -29,7 +29,7 @@ final class Admission {
     private final Reclaimer reclaimer;
     private final long incarnation;
     private final ByteCounter inboundBytes = new ByteCounter("inbound buffers");
-    private final ByteCounter diskQueueBytes = new ByteCounter("inbound disk queue");
+
     private int activeOwnerCount;
 
     Admission(NodeContext context, Capacity capacity, HeldCopyStore store, LeaseTable leases, Reclaimer reclaimer) {
@@ -97,9 +97,9 @@ final class Admission {
                 lease, put.sequence(), put.data().length(), put.checksum(), decision == PutResult.STORED_OWNER_BACKED);
         lease.copies.put(copy.sequence, copy);
         int queuedBytes = decision == PutResult.STORED_ON_DISK ? copy.length : 0;
-        diskQueueBytes.add(queuedBytes);
+        capacity.inboundDiskQueue.add(queuedBytes);
         Runnable onComplete = () -> {
-            diskQueueBytes.subtract(queuedBytes);
+            capacity.inboundDiskQueue.subtract(queuedBytes);
             if (copy.state != HeldCopy.State.FREED) {
                 context.metrics.add(Metric.ADMITTED_BYTES_TOTAL, copy.length);
             }
@@ -124,7 +124,7 @@ final class Admission {
             }
             // Half of the inbound buffer stays free for puts to memory.
             boolean backedUp = getDiskQueueNanos() > MAX_DISK_QUEUE_NANOS
-                    || diskQueueBytes.get() > context.settings.getInboundBufferBytes() / 2;
+                    || capacity.inboundDiskQueue.get() > context.settings.getInboundBufferBytes() / 2;
             return backedUp || reclaimer.isEvicting() ? PutResult.BUSY : PutResult.STORED_ON_DISK;
         }
         if (put.target() == PutTarget.MEMORY_OWNER_BACKED && getOwnerBackedFreeBytes() >= slotBytes) {
@@ -175,7 +175,7 @@ final class Admission {
 
     private long getDiskQueueNanos() {
         return Durations.getTransferNanos(
-                diskQueueBytes.get(), context.environment.disk().getWriteBytesPerSecond());
+                capacity.inboundDiskQueue.get(), context.environment.disk().getWriteBytesPerSecond());
     }
 
     private int getWindowBytes() {

@@ -33,6 +33,8 @@ final class DestinationSelector {
     /** This owner's unfinished writes to its own disks. */
     final ByteCounter diskQueueBytes = new ByteCounter("local disk queue");
 
+    private static final boolean X = Boolean.getBoolean("experiment.parity-on-owner");
+    private static final boolean Y = Boolean.getBoolean("experiment.local-disk-first");
     private final NodeContext context;
     private final Capacity capacity;
     private final WorkingSet workingSet;
@@ -91,6 +93,16 @@ final class DestinationSelector {
         return open;
     }
 
+    boolean poolsDisks() {
+        return !Y
+                && !context.settings.isTierOrderStrict()
+                && context.environment.disk().getWriteBytesPerSecond() < context.settings.getLinkBytesPerSecond() / 4;
+    }
+
+    boolean isLocalDiskIdle() {
+        return diskQueueBytes.get() + capacity.inboundDiskQueue.get() == 0;
+    }
+
     Destination selectDestination(Chunk chunk, Move.Purpose purpose) {
         int slotBytes = chunk.getSlotBytes();
         boolean memoryAllowed = chunk.file.session.isWithinQuota(context.settings, slotBytes);
@@ -110,6 +122,9 @@ final class DestinationSelector {
         if (purpose == Move.Purpose.COMPACTION) {
             return localMemory ? Destination.Local.MEMORY : Destination.Local.NO_SPACE;
         }
+        if (X && chunk.isParity() && (localMemory || localSpace)) {
+            return localMemory ? Destination.Local.MEMORY : Destination.Local.DISK;
+        }
         List<RemoteHolder> eligible = listEligibleHolders(chunk);
         Destination remoteMemory = memoryAllowed ? selectRemoteMemory(eligible, slotBytes) : Destination.Local.NO_SPACE;
         if (remoteMemory instanceof Destination.Remote || (remoteMemory == Destination.Local.WAIT && !eviction)) {
@@ -118,7 +133,9 @@ final class DestinationSelector {
         boolean avoidLocalDisk = !eviction
                 && !context.settings.isTierOrderStrict()
                 && context.environment.disk().isContended();
-        boolean localOpen = localSpace && (purpose == Move.Purpose.LOCAL_PLACEMENT || checkLocalDiskQueue(0));
+        boolean localOpen = localSpace
+                && (purpose == Move.Purpose.LOCAL_PLACEMENT
+                        || (!eviction && poolsDisks() ? isLocalDiskIdle() : checkLocalDiskQueue(0)));
         if (localOpen && !avoidLocalDisk) {
             return Destination.Local.DISK;
         }

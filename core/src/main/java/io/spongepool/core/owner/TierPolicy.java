@@ -37,6 +37,8 @@ final class TierPolicy {
     /** Chunks that are assigned to the local disks, including those not yet in their queue. */
     final ByteCounter localPlacementBytes = new ByteCounter("local disk placements");
 
+    private static final int PERCENT = Integer.getInteger("experiment.local-percent", 0);
+    private static final boolean IDLE = Boolean.getBoolean("experiment.fill-idle");
     private final NodeContext context;
     private final Capacity capacity;
     private final CopyLedger ledger;
@@ -112,6 +114,17 @@ final class TierPolicy {
             boolean diskCompetitive = disk.getWriteBytesPerSecond()
                     > window.getBytesPerSecond() / (disk.isContended() ? 1 : OVERFLOW_RATE_RATIO);
             return stripe.action() == Action.WAIT && backlog && diskCompetitive ? decideLocalDisk() : stripe;
+        }
+        if (selector.poolsDisks()
+                && width >= 6
+                && session.storedBytes.localDisk() * 100 >= session.storedBytes.getTotal() * PERCENT) {
+            return IDLE
+                            && stripe.action() == Action.WAIT
+                            && backlog
+                            && localPlacementBytes.get() == 0
+                            && selector.isLocalDiskIdle()
+                    ? new Decision(Action.LOCAL_DISK)
+                    : stripe;
         }
         Decision local = decideLocalDisk();
         return local.action() == Action.WAIT && backlog ? stripe : local;
