@@ -155,6 +155,13 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         }
     }
 
+    @Test
+    @Tag("long")
+    @Override
+    protected void usesLocalDiskOnMismatchingEngine() throws IOException {
+        super.usesLocalDiskOnMismatchingEngine();
+    }
+
     @Override
     protected List<String> readEngineJars() throws IOException {
         return List.of(Files.readString(classPathFile).split(":", -1));

@@ -12,13 +12,6 @@ class Spark3Test extends AbstractSparkTest {
     @Test
     @Tag("long")
     @Override
-    protected void usesLocalDiskOnMismatchingEngine() throws IOException {
-        super.usesLocalDiskOnMismatchingEngine();
-    }
-
-    @Test
-    @Tag("long")
-    @Override
     void freesSpillsOfFailedAndSpeculativelyKilledAttempts() throws IOException {
         super.freesSpillsOfFailedAndSpeculativelyKilledAttempts();
     }
