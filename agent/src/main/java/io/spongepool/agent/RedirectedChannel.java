@@ -1,6 +1,7 @@
 package io.spongepool.agent;
 
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
@@ -11,10 +12,10 @@ import java.nio.channels.WritableByteChannel;
 
 /** The channel of a redirected stream. Subclasses override the operations that engines use; the others throw. */
 abstract class RedirectedChannel extends FileChannel {
-    private final RedirectedFile file;
+    private final File file;
     private final Closeable stream;
 
-    RedirectedChannel(RedirectedFile file, Closeable stream) {
+    RedirectedChannel(File file, Closeable stream) {
         this.file = file;
         this.stream = stream;
     }

@@ -23,6 +23,7 @@ public final class SpillStore implements AutoCloseable {
     private final ReadFailureType readFailureType;
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong sealedFileCount = new AtomicLong();
+    private final AtomicLong deferredBytes = new AtomicLong();
     private @Nullable SpillSession session;
     private boolean usesLocalDisk;
     private volatile boolean isClosed;
@@ -55,6 +56,11 @@ public final class SpillStore implements AutoCloseable {
             switchToLocalDisk(e);
             return Optional.empty();
         }
+    }
+
+    /** Returns a file that stays at {@code localFile} until the task's files of this kind become large. */
+    public File createDeferredFile(File localFile) {
+        return new DeferredFile(localFile, this, deferredBytes);
     }
 
     /** Frees the remaining files and logs the totals. It never throws, because the task's result is complete. */

@@ -11,6 +11,9 @@ public final class StreamHooks {
     private StreamHooks() {}
 
     public static FileInputStream openInputStream(File file) throws IOException {
+        if (file instanceof DeferredFile deferred) {
+            return openInputStream(deferred.getTarget());
+        }
         return file instanceof RedirectedFile redirected
                 ? new RedirectedInputStream(redirected)
                 : new FileInputStream(file);
@@ -21,6 +24,9 @@ public final class StreamHooks {
     }
 
     public static FileOutputStream openOutputStream(File file, boolean append) throws IOException {
+        if (file instanceof DeferredFile deferred) {
+            return deferred.openOutputStream(append);
+        }
         return file instanceof RedirectedFile redirected
                 ? new RedirectedOutputStream(redirected)
                 : new FileOutputStream(file, append);

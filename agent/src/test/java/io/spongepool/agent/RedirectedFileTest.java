@@ -7,10 +7,12 @@ import io.spongepool.node.cluster.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.FileInputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,55 @@ class RedirectedFileTest {
                 assertThat(input.read()).isEqualTo(-1);
             }
         }
+    }
+
+    @Test
+    void migratesDeferredFileOnlyAboveBothThresholds() throws IOException {
+        int thresholdCount = DeferredFile.FILE_THRESHOLD_BYTES / PAYLOAD.length;
+        try (SpillStore store = createStore()) {
+            verifyDeferredFile(store, 0, 2 * thresholdCount, false);
+            verifyDeferredFile(store, DeferredFile.TASK_THRESHOLD_BYTES, thresholdCount, false);
+            assertThat(cluster.getNode(0).getMetric("SESSIONS")).isZero();
+            verifyDeferredFile(store, DeferredFile.TASK_THRESHOLD_BYTES, 2 * thresholdCount, true);
+        }
+    }
+
+    @Test
+    void keepsDeferredFileLocalWithoutNode() throws IOException {
+        cluster.getNode(0).kill();
+        try (SpillStore store = createStore()) {
+            verifyDeferredFile(store, DeferredFile.TASK_THRESHOLD_BYTES, 4000, false);
+        }
+    }
+
+    @Test
+    void keepsDeferredFileLocalIfCopyExceedsCapacity() throws IOException {
+        try (SpillStore store = createStore()) {
+            verifyDeferredFile(store, DeferredFile.TASK_THRESHOLD_BYTES - 100_000_000, 110_000, false);
+            assertThat(store.createFile(getLocalFile())).isEmpty();
+        }
+    }
+
+    private void verifyDeferredFile(SpillStore store, long initialTaskBytes, int payloadCount, boolean expectsMigration)
+            throws IOException {
+        File file = new DeferredFile(getLocalFile(), store, new AtomicLong(initialTaskBytes));
+        assertThat(file.exists()).isFalse();
+        try (FileOutputStream output = StreamHooks.openOutputStream(file, true)) {
+            for (int seed = 0; seed < payloadCount; seed++) {
+                output.write(Payloads.generatePayload(seed));
+            }
+            assertThat(output.getChannel().position()).isEqualTo((long) payloadCount * Payloads.ROW_BYTES);
+        }
+        assertThat(file.exists()).isTrue();
+        assertThat(getLocalFile().exists()).isEqualTo(!expectsMigration);
+        try (FileInputStream input = StreamHooks.openInputStream(file)) {
+            for (int seed = 0; seed < payloadCount; seed++) {
+                assertThat(input.readNBytes(Payloads.ROW_BYTES)).isEqualTo(Payloads.generatePayload(seed));
+            }
+            assertThat(input.read()).isEqualTo(-1);
+        }
+        assertThat(file.delete()).isTrue();
+        assertThat(file.exists()).isFalse();
     }
 
     @Test

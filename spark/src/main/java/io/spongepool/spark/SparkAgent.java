@@ -44,6 +44,10 @@ public final class SparkAgent {
             REPLACE_WITH_CALLER_FLAG,
             CREATE_SHUFFLE_BLOCK.target(),
             HOOKS + "createShuffleBlock(L" + BLOCK_MANAGER + ";Z)Lscala/Tuple2;");
+    private static final CallSite CREATE_PARTITION_BLOCK = new CallSite(
+            REPLACE,
+            CREATE_SHUFFLE_BLOCK.target(),
+            HOOKS + "createPartitionBlock(L" + BLOCK_MANAGER + ";)Lscala/Tuple2;");
     private static final CallSite OPEN_BUFFERED_INPUT = new CallSite(
             REPLACE_CONSTRUCTOR,
             SPARK + "io/NioBufferedFileInputStream.<init>(Ljava/io/File;I)V",
@@ -69,6 +73,10 @@ public final class SparkAgent {
                     entry(COLLECTION + "ExternalSorter$SpillReader", List.of(OPEN_INPUT)),
                     entry(COLLECTION + "ExternalAppendOnlyMap", List.of(CREATE_LOCAL_BLOCK)),
                     entry(COLLECTION + "ExternalAppendOnlyMap$DiskMapIterator", List.of(OPEN_INPUT)),
+                    // Shuffle writes with one temporary file for each partition
+                    entry(
+                            SPARK + "shuffle/sort/BypassMergeSortShuffleWriter",
+                            List.of(CREATE_PARTITION_BLOCK, OPEN_INPUT)),
                     // Serialized shuffle writes
                     entry(SPARK + "shuffle/sort/ShuffleExternalSorter", List.of(CREATE_SHUFFLE_BLOCK_UNLESS_FINAL)),
                     entry(

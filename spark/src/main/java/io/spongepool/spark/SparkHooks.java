@@ -19,6 +19,7 @@ import org.apache.spark.shuffle.api.SingleSpillShuffleMapOutputWriter;
 import org.apache.spark.storage.DiskBlockManager;
 import org.apache.spark.storage.TempLocalBlockId;
 import org.apache.spark.storage.TempShuffleBlockId;
+import org.jspecify.annotations.Nullable;
 import scala.Tuple2;
 
 /** Called by the classes that {@link SparkAgent} rewrites. It uses only methods that Spark 3.5 and 4 share. */
@@ -65,6 +66,13 @@ public final class SparkHooks {
         return isFinalFile ? manager.createTempShuffleBlock() : createShuffleBlock(manager);
     }
 
+    /** Most partition files are small, and are deleted before the page cache writes them to disk. */
+    public static Tuple2<TempShuffleBlockId, File> createPartitionBlock(DiskBlockManager manager) {
+        Tuple2<TempShuffleBlockId, File> block = manager.createTempShuffleBlock();
+        SpillStore store = findStore();
+        return store == null ? block : new Tuple2<>(block._1(), store.createDeferredFile(block._2()));
+    }
+
     public static InputStream openBufferedInputStream(File file, int bufferBytes) throws IOException {
         return file instanceof RedirectedFile
                 ? StreamHooks.openInputStream(file)
@@ -85,9 +93,13 @@ public final class SparkHooks {
         writer.transferMapSpillFile(localFile, partitionLengths, checksums);
     }
 
-    private static <T> Tuple2<T, File> redirectBlock(Tuple2<T, File> block) {
+    private static @Nullable SpillStore findStore() {
         TaskContext context = TaskContext.get();
-        SpillStore store = context == null ? null : STORES.get(context);
+        return context == null ? null : STORES.get(context);
+    }
+
+    private static <T> Tuple2<T, File> redirectBlock(Tuple2<T, File> block) {
+        SpillStore store = findStore();
         return store == null
                 ? block
                 : new Tuple2<>(block._1(), store.createFile(block._2()).orElse(block._2()));

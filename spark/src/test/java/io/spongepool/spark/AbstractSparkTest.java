@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs jobs on a standalone Spark cluster whose executor is a separate process with the agent. */
 abstract class AbstractSparkTest extends AbstractAgentTest {
@@ -38,6 +39,31 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
     AbstractSparkTest(String classPathFile, String scalaVersion) {
         this.classPathFile = Path.of(classPathFile);
         this.scalaVersion = scalaVersion;
+    }
+
+    @Test
+    void redirectsLargePartitionFiles() throws IOException {
+        verifyLargeShuffle("shuffle.sync=true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"io.encryption.enabled=true", "file.transferTo=false"})
+    @Tag("long")
+    void redirectsLargePartitionFilesWithSetting(String setting) throws IOException {
+        verifyLargeShuffle(setting);
+    }
+
+    private void verifyLargeShuffle(String setting) throws IOException {
+        List<String> settings = List.of("shuffle.sort.bypassMergeThreshold=200", "task.maxFailures=1", setting);
+        try (JobProcess stock = startJob("large-shuffle", List.of(), settings);
+                JobProcess job = startJob("large-shuffle", getAgentOptions(), settings)) {
+            assertThat(job.waitForResults()).isEqualTo(stock.waitForResults());
+            assertThat(job.findLogLines("Spongepool is")).isEmpty();
+            assertThat(job.findLogLines(" in 2 files to Spongepool")).hasSize(1);
+            assertThat(verifyStoredBytes(job)).isGreaterThan(290L << 20);
+            assertThat(readSpilledBytes(job)).isZero();
+            assertClusterIsEmpty();
+        }
     }
 
     static Stream<List<String>> listSettings() {

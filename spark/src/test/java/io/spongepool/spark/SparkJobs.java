@@ -68,6 +68,7 @@ public final class SparkJobs {
                             !arguments[0].equals("sort"),
                             Long.parseLong(arguments[1]),
                             Long.parseLong(arguments[2]));
+                case "large-shuffle" -> runLargeShuffle(spark);
                 default -> throw new IllegalArgumentException("Unknown job " + arguments[0]);
             };
         } finally {
@@ -89,6 +90,15 @@ public final class SparkJobs {
         return queries.stream()
                 .map(query -> computeDigest(spark.sql(query).javaRDD()))
                 .toList();
+    }
+
+    /** One map task writes 290 MiB to one partition, 3 MiB to another and 0.3 MiB to a third. */
+    private static String runLargeShuffle(SparkSession spark) {
+        return Long.toString(computeDigest(spark.range(0, 300_000, 1, 1)
+                .selectExpr("payload(id) AS payload", "if(id % 100 = 0, 1, if(id % 1000 = 1, 2, 0)) AS store")
+                .repartition(16, col("store"))
+                .javaRDD()
+                .map(row -> Payloads.updateDigest(0, (byte[]) row.get(0)))));
     }
 
     private static List<Long> runRddOperators(SparkSession spark) {

@@ -1,0 +1,110 @@
+package io.spongepool.agent;
+
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A temporary file that starts on local disk and moves to Spongepool once its task has written more to such files than
+ * the page cache is likely to absorb (journal/spark-partition-files.md). It has one writer.
+ */
+@SuppressWarnings("serial") // Engines do not serialize their temporary files.
+final class DeferredFile extends File {
+    /** Twice the default input split, so that an ordinary map task opens no session. */
+    static final long TASK_THRESHOLD_BYTES = 256 << 20;
+
+    /** Below this size, a file costs more in round trips than in disk time. */
+    static final int FILE_THRESHOLD_BYTES = 1 << 20;
+
+    private static final int COPY_BUFFER_BYTES = 128 << 10;
+
+    private final SpillStore store;
+    private final AtomicLong taskBytes;
+    private volatile File target;
+
+    DeferredFile(File localFile, SpillStore store, AtomicLong taskBytes) {
+        super(localFile.getPath());
+        this.store = store;
+        this.taskBytes = taskBytes;
+        this.target = localFile;
+    }
+
+    @Override
+    public long length() {
+        return target.length();
+    }
+
+    @Override
+    public boolean exists() {
+        return target.exists();
+    }
+
+    @Override
+    public boolean delete() {
+        return target.delete();
+    }
+
+    /** Returns the local file or the {@link RedirectedFile} that holds the content. */
+    File getTarget() {
+        return target;
+    }
+
+    FileOutputStream openOutputStream(boolean append) throws IOException {
+        return new MigratingOutputStream(StreamHooks.openOutputStream(target, append));
+    }
+
+    private final class MigratingOutputStream extends VirtualFileOutputStream {
+        private FileOutputStream output;
+        private long fileBytes;
+        private boolean canMigrate = !(target instanceof RedirectedFile);
+
+        MigratingOutputStream(FileOutputStream output) {
+            super(DeferredFile.this);
+            this.output = output;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int count) throws IOException {
+            output.write(bytes, offset, count);
+            fileBytes += count;
+            if (canMigrate && taskBytes.addAndGet(count) > TASK_THRESHOLD_BYTES && fileBytes > FILE_THRESHOLD_BYTES) {
+                canMigrate = false;
+                migrateContent();
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            output.close();
+        }
+
+        /** Leaves the file on local disk if Spongepool is unavailable or the copy fails. */
+        private void migrateContent() throws IOException {
+            // The path differs, because deleting a RedirectedFile also deletes the local file at its path.
+            File redirected =
+                    store.createFile(new File(getPath() + ".migrated")).orElse(null);
+            if (redirected == null) {
+                return;
+            }
+            FileOutputStream redirectedOutput = StreamHooks.openOutputStream(redirected);
+            // Files.copy and FileInputStream.transferTo would write through the channel on newer JDKs.
+            try (InputStream input = Files.newInputStream(toPath())) {
+                byte[] buffer = new byte[COPY_BUFFER_BYTES];
+                for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+                    redirectedOutput.write(buffer, 0, count);
+                }
+            } catch (IOException e) {
+                store.switchToLocalDisk(e);
+                redirected.delete();
+                return;
+            }
+            output.close();
+            output = redirectedOutput;
+            target = redirected;
+            Files.delete(toPath());
+        }
+    }
+}
