@@ -22,6 +22,7 @@ final class AttemptSession {
     private final TaskAttemptID attemptId;
     private final Path socket;
     private final Reporter reporter;
+    private @Nullable Runnable openListener;
     private boolean openAttempted;
     private @Nullable SpillSession session;
     private @Nullable IOException readFailure;
@@ -32,6 +33,11 @@ final class AttemptSession {
         this.reporter = reporter;
     }
 
+    /** Sets an action that runs when the session opens, before any call of {@link #tryOpen} returns true. */
+    synchronized void setOpenListener(Runnable listener) {
+        openListener = listener;
+    }
+
     /** Opens the session on the first call, and returns whether the attempt spills to Spongepool. */
     synchronized boolean tryOpen() {
         if (!openAttempted) {
@@ -40,6 +46,9 @@ final class AttemptSession {
                 SpillPathAllocator.installInMerger();
                 session = SpillSession.open(socket, attemptId.toString());
                 LOG.info("{} spills to Spongepool through {}", attemptId, socket);
+                if (openListener != null) {
+                    openListener.run();
+                }
             } catch (IOException | ReflectiveOperationException e) {
                 recordFallback(e);
             }

@@ -29,9 +29,13 @@ final class MergeConfiguration extends JobConf {
         mergeFactor = MergeFactor.chooseFactor(job, Runtime.getRuntime().maxMemory());
     }
 
-    /** False for a map task before its first spill, and after it has fallen back to local disk. */
+    /** False for a task before its first spill, and after it has fallen back to local disk. */
     boolean isRedirected() {
         return fileSystem.hasSession();
+    }
+
+    int getRedirectedFactor() {
+        return mergeFactor;
     }
 
     @Override

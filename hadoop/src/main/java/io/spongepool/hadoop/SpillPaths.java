@@ -46,13 +46,15 @@ final class SpillPaths extends MapOutputFile {
     }
 
     @Override
-    public Path getInputFile(int mapIndex) {
-        return SpillFileSystem.getSpillPath("map_" + mapIndex + ".out");
+    public Path getInputFile(int mapIndex) throws IOException {
+        return session.isOpen()
+                ? SpillFileSystem.getSpillPath("map_" + mapIndex + ".out")
+                : stock.getInputFile(mapIndex);
     }
 
     @Override
-    public Path getInputFileForWrite(TaskID mapId, long size) {
-        return getInputFile(mapId.getId());
+    public Path getInputFileForWrite(TaskID mapId, long size) throws IOException {
+        return session.tryOpen() ? getInputFile(mapId.getId()) : stock.getInputFileForWrite(mapId, size);
     }
 
     @Override

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hadoop's shuffle and merge with the runs in Spongepool. Enable it by setting
- * {@code mapreduce.job.reduce.shuffle.consumer.plugin.class} to this class.
+ * {@code mapreduce.job.reduce.shuffle.consumer.plugin.class} to this class. A reducer that does not spill opens no
+ * session.
  */
 public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
     private @Nullable AttemptSession session;
@@ -21,16 +22,21 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
     @SuppressWarnings({"rawtypes", "unchecked"}) // The overridden method takes the raw type.
     protected MergeManager<K, V> createMergeManager(ShuffleConsumerPlugin.Context context) {
         session = new AttemptSession(context.getReduceId(), context.getJobConf(), context.getReporter());
-        if (!session.tryOpen()) {
+        MergeFactorFields factorFields;
+        try {
+            factorFields = new MergeFactorFields();
+        } catch (NoSuchFieldException e) {
+            session.recordFallback(e);
             return super.createMergeManager(context);
         }
         reaper = SessionReaper.watchCurrentThread(session);
         SpillFileSystem fileSystem = new SpillFileSystem(session, context.getJobConf());
         LocalFileSystem localFileSystem = new LocalFileSystem(fileSystem);
         localFileSystem.setConf(context.getJobConf());
-        return new MergeManagerImpl<K, V>(
+        MergeConfiguration configuration = new MergeConfiguration(context.getJobConf(), fileSystem);
+        MergeManagerImpl<K, V> manager = new MergeManagerImpl<K, V>(
                 context.getReduceId(),
-                new MergeConfiguration(context.getJobConf(), fileSystem),
+                configuration,
                 localFileSystem,
                 new SpillPathAllocator(context.getLocalDirAllocator()),
                 context.getReporter(),
@@ -43,6 +49,8 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
                 this,
                 context.getMergePhase(),
                 new SpillPaths(context.getMapOutputFile(), session, fileSystem));
+        session.setOpenListener(() -> factorFields.setFactor(manager, configuration.getRedirectedFactor()));
+        return manager;
     }
 
     @Override

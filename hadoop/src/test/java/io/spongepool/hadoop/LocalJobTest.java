@@ -178,6 +178,15 @@ class LocalJobTest {
     }
 
     @Test
+    void contactsNoNodeWithoutSpill() throws Exception {
+        socket = directory.resolve("absent.sock");
+        corpus = Corpus.generateSkewed(directory.resolve("input"), 10, 10);
+        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN, "-Dmapreduce.reduce.input.buffer.percent=1");
+
+        assertThat(job.getCounter(FALLBACK_TASKS)).isZero();
+    }
+
+    @Test
     void fallsBackToLocalDiskWithoutNode() throws Exception {
         socket = directory.resolve("absent.sock");
         HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN);
