@@ -1,0 +1,32 @@
+# Spark: the per-partition files of a shuffle
+
+## Problem
+
+Spongepool cut the run time of `spark`'s variant `wide-shuffle` by only 19%, and its map tasks logged no spill. With at
+most 200 partitions, which is Spark SQL's default count, `BypassMergeSortShuffleWriter` writes one temporary file for each
+partition and then concatenates them. Spark does not call those files spills, but they double the disk traffic of the
+shuffle.
+
+## Options
+
+Each run is one invocation of `spongepool bench spark --variant wide-shuffle` on its own 8-core VM.
+
+| Option | Stock, s | Spongepool, s | Cut, % |
+|---|---|---|---|
+| Leave the files on local disk (11d8edb) | 237.0, 233.1, 231.4 | 187.0, 188.6, 206.9 | 21, 19, 11 |
+| `spark.shuffle.sort.bypassMergeThreshold=0` on both sides, so that maps sort and spill | 246.8, 227.3, 238.6 | 161.3, 143.8, 158.4 | 35, 37, 34 |
+| Start on local disk, and move large files (chosen) | 235.7, 228.9, 245.8 | 155.4, 148.9, 152.2 | 34, 35, 38 |
+
+The setting gains as much, but users would have to know of it, and it changes the writer of every small shuffle too.
+
+Redirecting the files from their first byte was not built. Every map task would open a session and up to 200 files, for
+data that the page cache usually holds until it is deleted.
+
+## Decision
+
+A file moves once it exceeds 1 MiB and its task has written 256 MiB to such files. Both thresholds are estimates, and no
+others were measured: 256 MiB is twice Spark's default input split. The local file is deleted only after the copy, so the
+task continues on disk if no node answers or the copy fails.
+
+The job still takes 2.2 to 2.4 times as long as on a RAM disk (64.4, 63.3 and 67.9 s). The final shuffle output must
+outlive its task, so it stays on the disk, which needs 53 s to write it and 53 s to read it.
