@@ -14,7 +14,7 @@ final class AppendPipeline implements BufferPool.Holder {
     private static final int INITIAL_APPEND_BYTES = 256 << 10;
 
     /** Small appends are sent together, which saves system calls and wake-ups of the node. */
-    private static final int MIN_BATCH_BYTES = Boolean.getBoolean("experiment.no-batch") ? 0 : 256 << 10;
+    private static final int MIN_BATCH_BYTES = 256 << 10;
 
     private final SpillFile file;
     private final SpillSession session;

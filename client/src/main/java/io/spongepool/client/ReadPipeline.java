@@ -16,7 +16,6 @@ final class ReadPipeline implements BufferPool.Holder {
     private static final int MAX_READ_BYTES = 512 << 10;
     private static final int MAX_DEPTH = 4;
 
-    private static final boolean X = Boolean.getBoolean("experiment.no-poll");
     private final SpillFile file;
     private final SpillSession session;
     private final NodeConnection connection;
@@ -94,7 +93,7 @@ final class ReadPipeline implements BufferPool.Holder {
 
     /** Requests the range at {@code blockOffset} unless that is done, and as many following ones as are likely used. */
     private void submitReads(long blockOffset, long requiredEndOffset, boolean verify) throws IOException {
-        if (!X && !connection.hasWindow(MessageType.READ, MAX_READ_BYTES)) {
+        if (!connection.hasWindow(MessageType.READ, MAX_READ_BYTES)) {
             // Otherwise the unread replies to other streams would prevent this stream's read-ahead.
             connection.pollReplies();
         }
@@ -107,6 +106,7 @@ final class ReadPipeline implements BufferPool.Holder {
         long earnedBytes = blockOffset - runStartOffset + (runStartOffset == 0 ? INITIAL_READ_BYTES : 0);
         int flags = verify ? FrameHeader.VERIFY : earnedBytes == 0 ? FrameHeader.RANDOM : 0;
         file.bufferHolders.add(this);
+        // Buffers are powers of two, so a stream uses less than its share on average.
         int shareBytes = session.readPool.registerHolder(this, 1) / 2 * 3;
         int size = Math.min(
                 roundUpSize(Math.max(earnedBytes, requiredEndOffset - blockOffset)),

@@ -9,7 +9,7 @@ public final class ProtocolVersion {
 
     private static final int MAGIC = 0x53504743; // "SPGC"
     public static final int MIN_VERSION = 1;
-    private static final int MAX_VERSION = Boolean.getBoolean("experiment.small-window") ? 1 : 2;
+    private static final int MAX_VERSION = 2;
 
     private ProtocolVersion() {}
 

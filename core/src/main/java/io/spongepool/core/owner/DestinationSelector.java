@@ -21,6 +21,8 @@ final class DestinationSelector {
     /** A holder's disk queue above which an owner waits for a newer load. */
     private static final int LONG_DISK_QUEUE_MILLIS = 600;
 
+    private static final int SLOW_DISK_RATE_RATIO = 4;
+
     /**
      * Counts of distinct machines in the working set, each capped at the size of a full stripe.
      *
@@ -33,8 +35,6 @@ final class DestinationSelector {
     /** This owner's unfinished writes to its own disks. */
     final ByteCounter diskQueueBytes = new ByteCounter("local disk queue");
 
-    private static final boolean X = Boolean.getBoolean("experiment.parity-on-owner");
-    private static final boolean Y = Boolean.getBoolean("experiment.local-disk-first");
     private final NodeContext context;
     private final Capacity capacity;
     private final WorkingSet workingSet;
@@ -93,14 +93,11 @@ final class DestinationSelector {
         return open;
     }
 
-    boolean poolsDisks() {
-        return !Y
-                && !context.settings.isTierOrderStrict()
-                && context.environment.disk().getWriteBytesPerSecond() < context.settings.getLinkBytesPerSecond() / 4;
-    }
-
-    boolean isLocalDiskIdle() {
-        return diskQueueBytes.get() + capacity.inboundDiskQueue.get() == 0;
+    /** Returns whether the link is so much faster than the local disks that a spill gains from other nodes' disks. */
+    boolean hasSlowLocalDisks() {
+        return !context.settings.isTierOrderStrict()
+                && context.environment.disk().getWriteBytesPerSecond()
+                        < context.settings.getLinkBytesPerSecond() / SLOW_DISK_RATE_RATIO;
     }
 
     Destination selectDestination(Chunk chunk, Move.Purpose purpose) {
@@ -122,9 +119,7 @@ final class DestinationSelector {
         if (purpose == Move.Purpose.COMPACTION) {
             return localMemory ? Destination.Local.MEMORY : Destination.Local.NO_SPACE;
         }
-        if (X && chunk.isParity() && (localMemory || localSpace)) {
-            return localMemory ? Destination.Local.MEMORY : Destination.Local.DISK;
-        }
+
         List<RemoteHolder> eligible = listEligibleHolders(chunk);
         Destination remoteMemory = memoryAllowed ? selectRemoteMemory(eligible, slotBytes) : Destination.Local.NO_SPACE;
         if (remoteMemory instanceof Destination.Remote || (remoteMemory == Destination.Local.WAIT && !eviction)) {
@@ -133,10 +128,11 @@ final class DestinationSelector {
         boolean avoidLocalDisk = !eviction
                 && !context.settings.isTierOrderStrict()
                 && context.environment.disk().isContended();
-        boolean localOpen = localSpace
-                && (purpose == Move.Purpose.LOCAL_PLACEMENT
-                        || (!eviction && poolsDisks() ? isLocalDiskIdle() : checkLocalDiskQueue(0)));
-        if (localOpen && !avoidLocalDisk) {
+        // Slow disks take only their share of the node's own stripes, so that they do not limit the reads.
+        boolean shareReached =
+                !eviction && hasSlowLocalDisks() && diskQueueBytes.get() + capacity.inboundDiskQueue.get() > 0;
+        boolean localOpen = localSpace && (purpose == Move.Purpose.LOCAL_PLACEMENT || checkLocalDiskQueue(0));
+        if (localOpen && !avoidLocalDisk && !shareReached) {
             return Destination.Local.DISK;
         }
         if (localSpace && !eviction && context.settings.isTierOrderStrict()) {
@@ -146,7 +142,7 @@ final class DestinationSelector {
         if (remoteDisk instanceof Destination.Remote) {
             return remoteDisk;
         }
-        if (localOpen) {
+        if (localOpen && !(shareReached && remoteDisk == Destination.Local.WAIT)) {
             return Destination.Local.DISK;
         }
         if (localSpace || remoteMemory == Destination.Local.WAIT || remoteDisk == Destination.Local.WAIT) {

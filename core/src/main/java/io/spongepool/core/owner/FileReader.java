@@ -169,7 +169,7 @@ final class FileReader {
     private long getMaxDepthBytes(Session session) {
         long chunkBytes = context.settings.getChunkBytes();
         long maxBytes = MAX_PREFETCH_CHUNKS * Math.max(chunkBytes, 128 << 10);
-        if (X || session.storedBytes.localDisk() + session.storedBytes.remoteDisk() > 0) {
+        if (session.storedBytes.localDisk() + session.storedBytes.remoteDisk() > 0) {
             return maxBytes;
         }
         long budgetBytes = Math.max(
@@ -178,8 +178,6 @@ final class FileReader {
         return Math.min(
                 maxBytes, Math.max(INITIAL_PREFETCH_CHUNKS * chunkBytes, budgetBytes / Math.max(1, cursors.size())));
     }
-
-    private static final boolean X = Boolean.getBoolean("experiment.deep-prefetch");
 
     /** Loads the transfers that start between {@code start} and {@code end}, and returns the offset reached. */
     private long prefetchRange(OwnedFile file, long start, long end, long pieceBytes) {

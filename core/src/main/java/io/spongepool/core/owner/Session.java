@@ -13,7 +13,6 @@ import java.util.Set;
 
 /** The files and usage of one task attempt. */
 final class Session {
-    private static final long X = Long.getLong("experiment.memory-after", 0);
     final long number;
     final SessionDescriptor descriptor;
     final Map<Long, OwnedFile> files = new LinkedHashMap<>();
@@ -53,8 +52,7 @@ final class Session {
     }
 
     boolean isWithinQuota(CoreSettings settings, long additionalBytes) {
-        return (X == 0 || writtenBytes.getTotal() >= X)
-                && memoryBytes.get() + additionalBytes <= settings.getSessionMemoryQuotaBytes()
+        return memoryBytes.get() + additionalBytes <= settings.getSessionMemoryQuotaBytes()
                 && userMemoryBytes.get() + additionalBytes <= settings.getUserMemoryQuotaBytes();
     }
 

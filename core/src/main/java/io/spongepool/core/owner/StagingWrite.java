@@ -76,14 +76,11 @@ final class StagingWrite {
 
     /** Returns whether {@code next} can be copied before this write has ended. */
     boolean canPrecede(Append next) {
-        return !X
-                && closesTail
+        return closesTail
                 && !append.seal()
                 && next.offset() == append.getEndOffset()
                 && next.data().length() > 0;
     }
-
-    private static final boolean X = Boolean.getBoolean("experiment.serial-appends");
 
     boolean isCopying() {
         return pendingCount > 0;

@@ -14,6 +14,9 @@ final class TierPolicy {
     /** Disks that are this many times faster than the link go before remote memory. */
     private static final int DISK_FIRST_RATE_RATIO = 4;
 
+    /** Narrower stripes add too much parity to replace writes to the local disks. */
+    private static final int MIN_DISK_STRIPE_WIDTH = 6;
+
     private static final long MAX_SMALL_FILE_RESERVE_BYTES = 64 << 20;
     private static final long ABORT_BACKOFF_NANOS = 50 * Durations.MILLISECOND;
 
@@ -37,8 +40,6 @@ final class TierPolicy {
     /** Chunks that are assigned to the local disks, including those not yet in their queue. */
     final ByteCounter localPlacementBytes = new ByteCounter("local disk placements");
 
-    private static final int PERCENT = Integer.getInteger("experiment.local-percent", 0);
-    private static final boolean IDLE = Boolean.getBoolean("experiment.fill-idle");
     private final NodeContext context;
     private final Capacity capacity;
     private final CopyLedger ledger;
@@ -75,7 +76,7 @@ final class TierPolicy {
         }
         Session session = chunk.file.session;
         Decision decision = decideBeyondLocalMemory(
-                session,
+                chunk.file,
                 slotBytes,
                 session.isWithinQuota(context.settings, 2L * slotBytes + session.flushingBytes.get()));
         if (decision.action() != Action.NO_SPACE) {
@@ -84,10 +85,10 @@ final class TierPolicy {
         // Neither the reserve for small files nor a quota may cause a refusal.
         return capacity.getPoolFreeBytes() >= chunk.getSlotBytes()
                 ? new Decision(Action.LOCAL_MEMORY)
-                : decideBeyondLocalMemory(session, slotBytes, true);
+                : decideBeyondLocalMemory(chunk.file, slotBytes, true);
     }
 
-    private Decision decideBeyondLocalMemory(Session session, int slotBytes, boolean memoryAllowed) {
+    private Decision decideBeyondLocalMemory(OwnedFile file, int slotBytes, boolean memoryAllowed) {
         DestinationSelector.MachineCounts machines = selector.countMachines(slotBytes, memoryAllowed);
         // The last free slots of mostly full lenders go to wide stripes that mix tiers, not to mirrors.
         boolean remoteMemory = machines.memoryCount() >= 2 && 2 * machines.memoryCount() >= machines.lenderCount();
@@ -107,24 +108,19 @@ final class TierPolicy {
         }
 
         DiskStore disk = context.environment.disk();
-        boolean backlog = session.stagedBytes.get() > ledger.getStagingShareBytes() / 2;
+        boolean backlog = file.session.stagedBytes.get() > ledger.getStagingShareBytes() / 2;
         boolean diskFarFaster =
                 disk.getWriteBytesPerSecond() / DISK_FIRST_RATE_RATIO > context.settings.getLinkBytesPerSecond();
-        if (disk.isContended() || (remoteMemory && !diskFarFaster)) {
+        // A spill that fills its own disk at full rate takes as long again to read. See journal/tier-overflow.md.
+        boolean prefersRemoteDisks = !remoteMemory
+                && backlog
+                && selector.hasSlowLocalDisks()
+                && Math.min(width, file.readyChunks.size()) >= MIN_DISK_STRIPE_WIDTH;
+        boolean avoidsLocalDisk = disk.isContended() || prefersRemoteDisks;
+        if (avoidsLocalDisk || (remoteMemory && !diskFarFaster)) {
             boolean diskCompetitive = disk.getWriteBytesPerSecond()
-                    > window.getBytesPerSecond() / (disk.isContended() ? 1 : OVERFLOW_RATE_RATIO);
+                    > window.getBytesPerSecond() / (avoidsLocalDisk ? 1 : OVERFLOW_RATE_RATIO);
             return stripe.action() == Action.WAIT && backlog && diskCompetitive ? decideLocalDisk() : stripe;
-        }
-        if (selector.poolsDisks()
-                && width >= 6
-                && session.storedBytes.localDisk() * 100 >= session.storedBytes.getTotal() * PERCENT) {
-            return IDLE
-                            && stripe.action() == Action.WAIT
-                            && backlog
-                            && localPlacementBytes.get() == 0
-                            && selector.isLocalDiskIdle()
-                    ? new Decision(Action.LOCAL_DISK)
-                    : stripe;
         }
         Decision local = decideLocalDisk();
         return local.action() == Action.WAIT && backlog ? stripe : local;

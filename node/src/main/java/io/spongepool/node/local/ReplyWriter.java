@@ -78,7 +78,7 @@ final class ReplyWriter {
         // Always queued: the caller is the core executor, which the copy must not delay.
         queuedReadCount.incrementAndGet();
         enqueueTask(() -> {
-            boolean backlog = queuedReadCount.decrementAndGet() > 0 && !X;
+            boolean backlog = queuedReadCount.decrementAndGet() > 0;
             Runnable copy = sharedMemory == null
                     ? null
                     : sharedMemory.prepareReadCopy(parts, request.sharedOffset(), request.length());
@@ -94,8 +94,6 @@ final class ReplyWriter {
             });
         });
     }
-
-    private static final boolean X = Boolean.getBoolean("experiment.serial-reads");
 
     private void writeFileBytes(FrameHeader request, List<Payload> parts) {
         try {

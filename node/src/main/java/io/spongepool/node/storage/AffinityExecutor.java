@@ -52,12 +52,10 @@ public final class AffinityExecutor implements Executor {
     @Override
     public void execute(Runnable task) {
         Scope scope = scopes.get();
-        if (scope.open && scope.acceptedCount++ < MAX_TASKS_PER_SCOPE && !X) {
+        if (scope.open && scope.acceptedCount++ < MAX_TASKS_PER_SCOPE) {
             scope.tasks.add(task);
         } else {
             workers.execute(task);
         }
     }
-
-    private static final boolean X = Boolean.getBoolean("experiment.no-affinity");
 }

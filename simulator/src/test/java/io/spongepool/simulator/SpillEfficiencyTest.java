@@ -1,0 +1,121 @@
+package io.spongepool.simulator;
+
+import static io.spongepool.core.common.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.ReadMode;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.status.Metric;
+import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.NodeParameters;
+import io.spongepool.simulator.model.SimulatedNetwork;
+import io.spongepool.simulator.model.SimulatedNode;
+import io.spongepool.simulator.model.SimulatedNode.Hardware;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bounds the time and memory of spills in virtual time, where they do not depend on the test machine. */
+class SpillEfficiencyTest {
+    private static final int CHUNK_BYTES = 256 << 10;
+    private static final long LINK_RATE = 118_000_000;
+    private static final long DISK_RATE = 15 << 20;
+
+    private final EventQueue queue = new EventQueue(1);
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<Failure> failures = new ArrayList<>();
+
+    /** With the own disk first, the first case reaches 4.0. */
+    @ParameterizedTest
+    @CsvSource({"12, 3, 4.5", "12, 11, 1.0"})
+    void stripesOverIdleDisksWhenMemoryIsFull(int nodeCount, int taskCount, double minSpeedup) {
+        Hardware lender = new Hardware(53_000_000, 1L << 36, DISK_RATE);
+        List<Long> taskBytes = new ArrayList<>(Collections.nCopies(taskCount, 550_000_000L));
+        taskBytes.set(0, 800_000_000L);
+        var scenario = new ScaleScenario(nodeCount, 1, nodeCount, CHUNK_BYTES, LINK_RATE, 0, lender, taskBytes);
+        assertThat(ScaleSimulation.run(scenario, 1).get("speedup of the slowest task"))
+                .isGreaterThan(minSpeedup);
+    }
+
+    @Test
+    void thousandsOfOpenFilesNeedLessMemoryThanMirrors() {
+        int fileCount = 1024;
+        int fileBytes = 256 << 10;
+        writeFiles(startCluster(), fileCount, fileBytes, 4096);
+        long lentBytes = nodes.stream()
+                .mapToLong(node -> node.getStatus().get(Metric.LENT_BYTES))
+                .sum();
+        assertThat(lentBytes).isLessThan(2L * fileCount * fileBytes * 7 / 8);
+        assertThat(lentBytes / getOwnerMetric(Metric.REMOTE_PLACEMENTS_TOTAL)).isGreaterThan(12 << 10);
+    }
+
+    @Test
+    void prefetchesWholeFilesThatAreReadInTurn() {
+        SimulatedClient client = startCluster();
+        writeFiles(client, 256, CHUNK_BYTES, CHUNK_BYTES);
+        long startNanos = queue.getNanos();
+        for (int fileId = 0; fileId < 256; fileId++) {
+            readFile(client, fileId);
+        }
+        double linkNanos = 256.0 * CHUNK_BYTES / LINK_RATE * SECOND;
+        assertThat((queue.getNanos() - startNanos) / linkNanos).isLessThan(1.5);
+    }
+
+    private SimulatedClient startCluster() {
+        SimulatedNetwork network = new SimulatedNetwork(queue);
+        var settings = new NodeParameters(
+                List.of("n1"), CHUNK_BYTES, 8, 128, 48, true, Duration.ofSeconds(1), Long.MAX_VALUE, LINK_RATE);
+        for (int index = 0; index < 12; index++) {
+            nodes.add(new SimulatedNode(
+                    queue,
+                    network,
+                    new NodeInfo("n" + index, "m" + index, "r0"),
+                    settings,
+                    new Hardware(index == 0 ? 0 : 1L << 30, 1L << 36, DISK_RATE)));
+        }
+        nodes.forEach(SimulatedNode::start);
+        queue.runFor(5 * SECOND);
+        return new SimulatedClient(nodes.get(0), 1, failures::add);
+    }
+
+    private void writeFiles(SimulatedClient client, int fileCount, int fileBytes, int appendBytes) {
+        for (int offset = 0; offset < fileBytes; offset += appendBytes) {
+            for (int fileId = 0; fileId < fileCount; fileId++) {
+                client.append(
+                        fileId,
+                        offset,
+                        appendBytes,
+                        offset + appendBytes == fileBytes,
+                        Callback.of(length -> {}, failures::add));
+            }
+            awaitReplies(client);
+        }
+        queue.runFor(SECOND);
+    }
+
+    private void readFile(SimulatedClient client, int fileId) {
+        client.read(
+                fileId,
+                0,
+                CHUNK_BYTES,
+                ReadMode.SEQUENTIAL,
+                Callback.of(correct -> assertThat(correct).isTrue(), failures::add));
+        awaitReplies(client);
+    }
+
+    private void awaitReplies(SimulatedClient client) {
+        assertThat(queue.runUntil(() -> !client.hasPendingRequests(), 60 * SECOND))
+                .isTrue();
+        assertThat(failures).isEmpty();
+    }
+
+    private long getOwnerMetric(Metric metric) {
+        return nodes.get(0).getStatus().get(metric);
+    }
+}
