@@ -31,7 +31,7 @@ class SpillEfficiencyTest {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<Failure> failures = new ArrayList<>();
 
-    /** With the own disk first, the first case reaches 4.0. */
+    /** With the own disk first, the first case reaches 4.2. */
     @ParameterizedTest
     @CsvSource({"12, 3, 4.5", "12, 11, 1.0"})
     void stripesOverIdleDisksWhenMemoryIsFull(int nodeCount, int taskCount, double minSpeedup) {
@@ -59,12 +59,14 @@ class SpillEfficiencyTest {
     void prefetchesWholeFilesThatAreReadInTurn() {
         SimulatedClient client = startCluster();
         writeFiles(client, 256, CHUNK_BYTES, CHUNK_BYTES);
-        long startNanos = queue.getNanos();
-        for (int fileId = 0; fileId < 256; fileId++) {
+        for (int fileId = 0; fileId < 255; fileId++) {
             readFile(client, fileId);
         }
-        double linkNanos = 256.0 * CHUNK_BYTES / LINK_RATE * SECOND;
-        assertThat((queue.getNanos() - startNanos) / linkNanos).isLessThan(1.5);
+        queue.runFor(SECOND);
+        long startNanos = queue.getNanos();
+        readFile(client, 255);
+        long transferNanos = CHUNK_BYTES * SECOND / LINK_RATE;
+        assertThat(queue.getNanos() - startNanos).isLessThan(transferNanos / 4);
     }
 
     private SimulatedClient startCluster() {
