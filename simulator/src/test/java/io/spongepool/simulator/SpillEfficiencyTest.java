@@ -60,13 +60,28 @@ class SpillEfficiencyTest {
         SimulatedClient client = startCluster();
         writeFiles(client, 256, CHUNK_BYTES, CHUNK_BYTES);
         for (int fileId = 0; fileId < 255; fileId++) {
-            readFile(client, fileId);
+            readChunk(client, fileId, 0);
         }
         queue.runFor(SECOND);
         long startNanos = queue.getNanos();
-        readFile(client, 255);
+        readChunk(client, 255, 0);
         long transferNanos = CHUNK_BYTES * SECOND / LINK_RATE;
         assertThat(queue.getNanos() - startNanos).isLessThan(transferNanos / 4);
+    }
+
+    @Test
+    void repairsFromReadsThatSaturateTheLink() {
+        SimulatedClient client = startCluster();
+        int fileBytes = 768 << 20;
+        writeFiles(client, 1, fileBytes, CHUNK_BYTES);
+        nodes.get(5).faultyUntilNanos = queue.getNanos();
+        nodes.get(5).kill();
+        long endNanos = queue.getNanos() + 30 * SECOND;
+        for (int offset = 0; queue.getNanos() < endNanos; offset = (offset + CHUNK_BYTES) % fileBytes) {
+            readChunk(client, 0, offset);
+        }
+        assertThat(getOwnerMetric(Metric.REPAIRED_CHUNKS_TOTAL)).isPositive();
+        assertThat(getOwnerMetric(Metric.DEGRADED_STRIPES)).isZero();
     }
 
     private SimulatedClient startCluster() {
@@ -101,10 +116,10 @@ class SpillEfficiencyTest {
         queue.runFor(SECOND);
     }
 
-    private void readFile(SimulatedClient client, int fileId) {
+    private void readChunk(SimulatedClient client, int fileId, int offset) {
         client.read(
                 fileId,
-                0,
+                offset,
                 CHUNK_BYTES,
                 ReadMode.SEQUENTIAL,
                 Callback.of(correct -> assertThat(correct).isTrue(), failures::add));

@@ -36,14 +36,16 @@ final class FileReader {
     private final NodeContext context;
     private final ReadCache cache;
     private final RangeFetcher fetcher;
+    private final Repairer repairer;
 
     /** Least recently read first. */
     private final Map<OwnedFile, Cursor> cursors = new LinkedHashMap<>(16, 0.75f, true);
 
-    FileReader(NodeContext context, ReadCache cache, RangeFetcher fetcher) {
+    FileReader(NodeContext context, ReadCache cache, RangeFetcher fetcher, Repairer repairer) {
         this.context = context;
         this.cache = cache;
         this.fetcher = fetcher;
+        this.repairer = repairer;
     }
 
     /** Reads a non-empty range within a sealed file. */
@@ -224,7 +226,17 @@ final class FileReader {
     }
 
     private ReadCache.Extent loadExtent(ChunkRange range) {
-        return cache.loadExtent(range, callback -> fetcher.fetchRange(range, RangeFetcher.Mode.READ, callback));
+        return cache.loadExtent(
+                range,
+                callback -> fetcher.fetchRange(
+                        range,
+                        RangeFetcher.Mode.READ,
+                        Callback.of(
+                                data -> {
+                                    repairer.onRangeRead(range, data);
+                                    callback.onSuccess(data);
+                                },
+                                callback::onFailure)));
     }
 
     /** Returns the range from {@code start} to {@code end}, the chunk's end or the next extent, whichever is first. */

@@ -65,9 +65,9 @@ public final class Owner {
         CopyReader copyReader = new CopyReader(context, holders, identity, ledger);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, cache);
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);
-        reader = new FileReader(context, cache, fetcher);
         relocator = new Relocator(context, capacity, ledger, selector, sweep, fetcher, mover, progress);
         repairer = new Repairer(context, holders, ledger, rebuilder, relocator);
+        reader = new FileReader(context, cache, fetcher, repairer);
         sessions = new SessionTable(context, this::releaseFile);
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);

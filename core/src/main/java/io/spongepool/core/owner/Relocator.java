@@ -1,6 +1,7 @@
 package io.spongepool.core.owner;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.NodeContext;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Moves placed chunks: off a holder that reclaims or drains, out of a shrinking local pool, and for repair. */
 final class Relocator {
@@ -84,6 +86,15 @@ final class Relocator {
 
     /** Fetches, verifies and moves a chunk. Returns false if it is deleted, already moving or has no destination. */
     boolean relocateChunk(Chunk chunk, Move.Purpose purpose, ByteCounter buffers) {
+        return relocateChunk(
+                chunk,
+                purpose,
+                buffers,
+                callback -> fetcher.fetchRange(ChunkRange.ofWholeChunk(chunk), RangeFetcher.Mode.MOVE, callback));
+    }
+
+    /** The same with the verified bytes from {@code source}, which is called before this method returns or never. */
+    boolean relocateChunk(Chunk chunk, Move.Purpose purpose, ByteCounter buffers, Consumer<Callback<Payload>> source) {
         if (chunk.file.isDeleted() || movingChunks.contains(chunk)) {
             return false;
         }
@@ -112,10 +123,7 @@ final class Relocator {
                     finish.run();
                 },
                 failure -> finish.run());
-        fetcher.fetchRange(
-                ChunkRange.ofWholeChunk(chunk),
-                RangeFetcher.Mode.MOVE,
-                Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
+        source.accept(Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
         return true;
     }
 

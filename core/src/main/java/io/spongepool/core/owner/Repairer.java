@@ -1,5 +1,7 @@
 package io.spongepool.core.owner;
 
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
@@ -25,6 +27,7 @@ final class Repairer {
     private final Relocator relocator;
     private final Queue<Chunk> queue = new ArrayDeque<>();
     private final ByteCounter repairBytes = new ByteCounter("repair buffers");
+    private final ByteCounter readRepairBytes = new ByteCounter("read repair buffers");
     private long lastScanNanos = Durations.NEVER;
     private long lastTaskBytes;
     private long taskBytesPerTick;
@@ -71,6 +74,18 @@ final class Repairer {
         }
     }
 
+    /** Stores a chunk that a task's read has rebuilt, which needs no further fetch. Borrows {@code data}. */
+    void onRangeRead(ChunkRange range, Payload data) {
+        Chunk chunk = range.chunk();
+        if (range.isWholeChunk() && needsRepair(chunk) && readRepairBytes.get() < relocator.getBufferLimitBytes()) {
+            relocator.relocateChunk(
+                    chunk,
+                    Move.Purpose.REPAIR,
+                    readRepairBytes,
+                    callback -> verifyChunk(chunk, data.share(), callback));
+        }
+    }
+
     int countDegradedStripes() {
         Set<@Nullable Stripe> stripes = new HashSet<>();
         ledger.damagedChunks.forEach(chunk -> stripes.add(chunk.stripe));
@@ -82,12 +97,26 @@ final class Repairer {
         return stripes.size();
     }
 
-    private boolean isRepairable(Chunk chunk) {
-        boolean needed = chunk.damaged
+    private void verifyChunk(Chunk chunk, Payload data, Callback<Payload> callback) {
+        context.environment.processor().computeChecksum(data.share(), checksum -> {
+            if (checksum == chunk.checksum) {
+                callback.onSuccess(data);
+            } else {
+                data.release();
+                callback.onFailure(Rebuilder.CORRUPT_SIBLING);
+            }
+        });
+    }
+
+    private boolean needsRepair(Chunk chunk) {
+        return chunk.damaged
                 || (chunk.location instanceof Location.Remote remote
                         && isOverdue(holders.getOrCreate(remote.holder())));
+    }
+
+    private boolean isRepairable(Chunk chunk) {
         // A read error may have been transient, so a stripe with two damaged members is still tried now and then.
-        return needed
+        return needsRepair(chunk)
                 && (rebuilder.hasHealthySiblings(chunk)
                         || context.environment.random().nextInt(16) == 0);
     }
