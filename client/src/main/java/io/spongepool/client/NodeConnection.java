@@ -15,10 +15,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.Selector;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -53,6 +54,9 @@ final class NodeConnection implements FrameChannel.Listener {
 
     /** In submission order, which a replay preserves. */
     private final Map<Long, Request> pendingRequests = new LinkedHashMap<>();
+
+    /** Pending requests of a lost socket that do not fit the new socket's window yet, and are not charged to it. */
+    private final Queue<Request> replayQueue = new ArrayDeque<>();
 
     private @Nullable FrameChannel channel;
     private @Nullable Reattachment reattachment;
@@ -120,7 +124,8 @@ final class NodeConnection implements FrameChannel.Listener {
     /** Returns whether a request for {@code length} bytes fits the protocol's windows. */
     boolean hasWindow(MessageType type, int length) {
         return pendingRequests.size() < ProtocolLimits.MAX_PENDING_REQUESTS - RESERVED_REQUESTS
-                && (type == MessageType.APPEND ? pendingAppendBytes : pendingReadBytes) + length <= windowBytes;
+                && (replayQueue.isEmpty() || (type != MessageType.APPEND && type != MessageType.READ))
+                && hasWindowBytes(type, length);
     }
 
     /** Queues {@code request} without I/O. The caller has checked {@link #checkUsable} and {@link #hasWindow}. */
@@ -206,6 +211,7 @@ final class NodeConnection implements FrameChannel.Listener {
     @Override
     public void onVersion(int version) {
         windowBytes = ProtocolLimits.getWindowBytes(version);
+        replayRequests();
     }
 
     @Override
@@ -233,6 +239,7 @@ final class NodeConnection implements FrameChannel.Listener {
             }
             request.replyBody = body;
             completeRequest(request, error);
+            replayRequests();
         }
     }
 
@@ -336,16 +343,45 @@ final class NodeConnection implements FrameChannel.Listener {
         } catch (IOException e) {
             return; // The node is still restarting.
         }
-        List<Request> unansweredRequests = new ArrayList<>(pendingRequests.values());
-        channel = newChannel;
-        submitRequest(attachRequest);
-        for (Request request : unansweredRequests) {
-            if (request.isReplayable()) {
-                newChannel.enqueueRequest(request);
-            } else {
-                completeRequest(request, createUnavailableFailure("the connection was lost"));
+        replayQueue.clear();
+        for (Request request : new ArrayList<>(pendingRequests.values())) {
+            if (retainIfReplayable(request)) {
+                replayQueue.add(request);
             }
         }
+        channel = newChannel;
+        // After a rollback, the new process has an older protocol version.
+        windowBytes = ProtocolLimits.getWindowBytes(ProtocolVersion.MIN_VERSION);
+        pendingAppendBytes = 0;
+        pendingReadBytes = 0;
+        submitRequest(attachRequest);
+        replayRequests();
+    }
+
+    private void replayRequests() {
+        while (channel != null && !replayQueue.isEmpty()) {
+            Request request = replayQueue.element();
+            if (!hasWindowBytes(request.type, request.length)) {
+                return;
+            }
+            chargeWindow(replayQueue.remove(), request.length);
+            if (retainIfReplayable(request)) {
+                channel.enqueueRequest(request);
+            }
+        }
+    }
+
+    /** Returns whether {@code request} is to be sent again, and otherwise fails it. */
+    private boolean retainIfReplayable(Request request) {
+        boolean replayable = request.isReplayable();
+        if (!replayable) {
+            completeRequest(request, createUnavailableFailure("the connection was lost"));
+        }
+        return replayable;
+    }
+
+    private boolean hasWindowBytes(MessageType type, int length) {
+        return (type == MessageType.APPEND ? pendingAppendBytes : pendingReadBytes) + length <= windowBytes;
     }
 
     private void completeRequest(Request request, @Nullable RequestFailure error) {

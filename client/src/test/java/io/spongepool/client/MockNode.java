@@ -14,16 +14,21 @@ import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** Serves one file from a byte array on a real socket, with the faults that a test selects. */
 final class MockNode implements Closeable {
+    private static final int MAX_VERSION_INDEX = 6;
+
     final Path socket;
     final List<FrameHeader> requests = new CopyOnWriteArrayList<>();
     volatile ByteBuffer preamble = ProtocolVersion.encodePreamble();
@@ -36,7 +41,14 @@ final class MockNode implements Closeable {
     /** Offers a read area whose pages raise SIGBUS, as unallocated pages of a full tmpfs do. */
     volatile boolean offersUnbackedReadArea;
 
-    private final ByteBuffer storedBytes = ByteBuffer.allocate(1 << 20);
+    /** Answers an append only when a ping shows that the client has waited for a second. */
+    volatile boolean delaysAppendReplies;
+
+    /** Runs at a ping, with the bytes of this connection's unanswered appends. Returning true closes the connection. */
+    volatile IntPredicate pingHandler = unansweredBytes -> false;
+
+    private final List<FrameHeader> unansweredAppends = new ArrayList<>();
+    private final ByteBuffer storedBytes = ByteBuffer.allocate(48 << 20);
 
     private final ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
     private volatile SocketChannel connection;
@@ -49,6 +61,11 @@ final class MockNode implements Closeable {
 
     static boolean isSharedRead(FrameHeader request) {
         return request.type() == MessageType.READ && request.hasFlag(FrameHeader.SHARED);
+    }
+
+    /** Applies to later connections. */
+    void setMaxVersion(int version) {
+        preamble = ProtocolVersion.encodePreamble().putChar(MAX_VERSION_INDEX, (char) version);
     }
 
     void flipBit(int offset) {
@@ -76,6 +93,7 @@ final class MockNode implements Closeable {
         while (listener.isOpen()) {
             try (SocketChannel channel = listener.accept()) {
                 connection = channel;
+                unansweredAppends.clear();
                 receiveBytes(ProtocolVersion.PREAMBLE_BYTES);
                 channel.write(preamble.duplicate());
                 while (true) {
@@ -95,13 +113,40 @@ final class MockNode implements Closeable {
             closeConnection();
         }
         if (request.type() == MessageType.APPEND) {
-            storedBytes.put((int) request.offset(), body, 0, body.remaining());
+            storeAppend(request, body);
+            if (delaysAppendReplies) {
+                unansweredAppends.add(request);
+                return;
+            }
+        } else if (request.type() == MessageType.PING) {
+            if (pingHandler.test(
+                    unansweredAppends.stream().mapToInt(FrameHeader::length).sum())) {
+                closeConnection();
+            }
+            while (!unansweredAppends.isEmpty()) {
+                sendReply(unansweredAppends.remove(0));
+            }
         }
+        sendReply(request);
+    }
+
+    private void storeAppend(FrameHeader request, ByteBuffer body) throws IOException {
+        ByteBuffer target = storedBytes.slice((int) request.offset(), request.length());
+        if (request.hasFlag(FrameHeader.SHARED)) {
+            try (FileChannel area = FileChannel.open(Path.of(socket + ".append"))) {
+                area.read(target, request.sharedOffset());
+            }
+        } else {
+            target.put(body);
+        }
+    }
+
+    private void sendReply(FrameHeader request) throws IOException {
         ByteBuffer reply = request.type() == MessageType.READ
                 ? storedBytes.slice(offsetSelector.apply(request).intValue(), request.length())
                 : new SessionReply(TierBytes.ZERO, processVisible).encode();
         if (offersUnbackedReadArea && request.type() == MessageType.CREATE_SHARED_MEMORY) {
-            setAreaLength(".append", ProtocolLimits.MAX_WINDOW_BYTES);
+            setAreaLength(".append", ProtocolLimits.getWindowBytes(preamble.getChar(MAX_VERSION_INDEX)));
             setAreaLength(".read", ProtocolLimits.READ_AREA_BYTES);
             reply = StandardCharsets.UTF_8.encode(socket.toString());
         } else if (offersUnbackedReadArea && request.type() == MessageType.CONFIRM_SHARED_MEMORY) {

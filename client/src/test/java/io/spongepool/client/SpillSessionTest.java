@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +128,31 @@ class SpillSessionTest {
     }
 
     @Test
+    void usesSharedMemoryOfVersion1Node() throws IOException {
+        node.setMaxVersion(1);
+        node.offersUnbackedReadArea = true;
+        writeAndVerifyFile(40 << 20);
+        assertThat(node.requests)
+                .filteredOn(request -> request.type() == MessageType.APPEND && request.hasFlag(FrameHeader.SHARED))
+                .isNotEmpty()
+                .allMatch(append -> append.sharedOffset() + append.length() <= 4 << 20);
+    }
+
+    @Test
+    void replaysWithinWindowOfNodeThatRestartsWithVersion1() throws IOException {
+        List<Integer> unansweredByteCounts = new CopyOnWriteArrayList<>();
+        node.delaysAppendReplies = true;
+        node.pingHandler = unansweredBytes -> {
+            node.setMaxVersion(1);
+            unansweredByteCounts.add(unansweredBytes);
+            return unansweredByteCounts.size() == 1;
+        };
+        writeAndVerifyFile(7 << 20);
+        assertThat(unansweredByteCounts.remove(0)).isGreaterThan(7 << 20);
+        assertThat(unansweredByteCounts).isNotEmpty().allMatch(unansweredBytes -> unansweredBytes <= 4 << 20);
+    }
+
+    @Test
     void reattachesIdleSessionOfInvisibleProcess() throws IOException {
         node.processVisible = false;
         try (SpillSession session = SpillSession.open(node.socket, "task")) {
@@ -148,11 +175,24 @@ class SpillSessionTest {
     }
 
     private SpillFile writeFile(SpillSession session) throws IOException {
+        return writeFile(session, expected);
+    }
+
+    private static SpillFile writeFile(SpillSession session, byte[] bytes) throws IOException {
         SpillFile file = session.createFile();
         try (SpillOutputStream output = file.openOutputStream()) {
-            output.write(expected);
+            output.write(bytes);
         }
         return file;
+    }
+
+    private void writeAndVerifyFile(int length) throws IOException {
+        byte[] bytes = new byte[length];
+        new Random(2).nextBytes(bytes);
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            byte[] actual = writeFile(session, bytes).openInputStream().readAllBytes();
+            assertThat(Arrays.mismatch(actual, bytes)).isEqualTo(-1);
+        }
     }
 
     private static List<SpillOutputStream> openWriters(SpillSession session, int count) throws IOException {
