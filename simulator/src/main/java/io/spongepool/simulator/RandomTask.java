@@ -98,8 +98,13 @@ final class RandomTask {
 
     private void appendBurst(TaskFile file, int requestCount) {
         long offset = file.acknowledgedLength;
+        int chunkBytes = node.settings.getChunkBytes();
+        // The owner copies an append concurrently with the next only if it ends at a multiple of chunkBytes.
+        double alignedProbability = queue.drawChance(0.4) ? 0.9 : 0;
         for (int index = 1; index <= requestCount; index++) {
-            int length = drawLength() - 1;
+            int length = queue.drawChance(alignedProbability)
+                    ? chunkBytes + Math.floorMod(-offset, chunkBytes)
+                    : drawLength() - 1;
             append(file, offset, length, index == requestCount && queue.drawChance(0.5));
             offset += length;
         }

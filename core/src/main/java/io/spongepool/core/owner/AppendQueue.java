@@ -98,11 +98,14 @@ final class AppendQueue {
     void refuseBlockedAppends(String reason) {
         for (Session session : blockedSessions) {
             Append append = requireNonNull(queues.get(session)).element();
-            removeHead(session);
-            refuseAppend(append, reason);
+            // A client seals a file at the length acknowledged before a refusal, so no later success may follow.
+            if (append.file().writes.isEmpty()) {
+                removeHead(session);
+                refuseAppend(append, reason);
+                progress.request();
+            }
         }
         blockedSessions.clear();
-        progress.request();
     }
 
     private Deque<Append> getQueue(Append append) {
@@ -183,8 +186,10 @@ final class AppendQueue {
             write.rollBack();
             if (file.isDeleted()) {
                 write.append.fail(file.createDeletedFailure());
-            } else {
+            } else if (writes.isEmpty()) {
                 onAllocationFailure(write.append);
+            } else {
+                getQueue(write.append).addFirst(write.append);
             }
         }
     }

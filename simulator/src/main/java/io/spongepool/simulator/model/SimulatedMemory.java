@@ -6,6 +6,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A memory store that checks the limit that the core must enforce. */
 public final class SimulatedMemory extends SlotStore implements MemoryStore {
@@ -14,6 +15,9 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
 
     /** The operating system refuses every allocation. */
     public boolean full;
+
+    /** Runs the completion of each write to a new slot. A test replaces it to choose their order. */
+    public Consumer<Runnable> completionScheduler = completion -> node.process.scheduleWork(completion);
 
     private final List<Slot> pinnedFreeSlots = new ArrayList<>();
 
@@ -26,7 +30,7 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
     public void write(Payload data, int capacity, Callback<Long> callback) {
         Content content = SimulatedProcess.consume(data);
         if (full) {
-            node.process.scheduleWork(() -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, "injected")));
+            completionScheduler.accept(() -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, "injected")));
             return;
         }
         long address = allocate(content, capacity);
@@ -36,7 +40,7 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
                 node.info,
                 getUsedBytes(),
                 allowedBytes);
-        node.process.scheduleWork(() -> callback.onSuccess(address));
+        completionScheduler.accept(() -> callback.onSuccess(address));
     }
 
     @Override
