@@ -5,6 +5,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.CopyablePayload;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.storage.TmpfsReserve;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,7 @@ final class SharedMemory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SharedMemory.class);
     private static final int ALLOCATION_STEP_BYTES = 512 << 10;
 
+    private final TmpfsReserve reserve;
     private final String pathPrefix;
     private final Path appendPath;
     private final Path readPath;
@@ -50,6 +52,8 @@ final class SharedMemory implements AutoCloseable {
     private boolean closed;
 
     SharedMemory(Path directory, int appendAreaBytes) throws IOException {
+        reserve = new TmpfsReserve(directory);
+        reserve.checkSharedMemorySpace(appendAreaBytes);
         pathPrefix = directory.resolve(UUID.randomUUID().toString()).toString();
         appendPath = Path.of(pathPrefix + ".append");
         readPath = Path.of(pathPrefix + ".read");
@@ -109,6 +113,7 @@ final class SharedMemory implements AutoCloseable {
         if (offset + length > allocatedReadBytes) {
             int endOffset = (offset + length + ALLOCATION_STEP_BYTES - 1) & -ALLOCATION_STEP_BYTES;
             try {
+                reserve.checkSharedMemorySpace(endOffset - allocatedReadBytes);
                 readFile.allocateRange(allocatedReadBytes, endOffset - allocatedReadBytes);
             } catch (IOException e) {
                 return null;

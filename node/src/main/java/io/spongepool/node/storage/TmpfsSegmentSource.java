@@ -3,7 +3,6 @@ package io.spongepool.node.storage;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -14,20 +13,15 @@ import java.util.concurrent.atomic.AtomicLong;
 final class TmpfsSegmentSource implements SegmentSource {
     private static final String FILE_PREFIX = "segment-";
     private static final Path ZERO_DEVICE = Path.of("/dev/zero");
-    private static final long MAX_RESERVE_BYTES = 64 << 20;
 
     private final Path directory;
-    private final FileStore fileStore;
+    private final TmpfsReserve reserve;
     private final AtomicLong populatingBytes = new AtomicLong();
-
-    /** The space that is left for the growth of the metadata log. */
-    private final long reserveBytes;
 
     TmpfsSegmentSource(Path directory) throws IOException {
         Directories.createPrivateDirectory(directory);
         this.directory = directory;
-        this.fileStore = Files.getFileStore(directory);
-        this.reserveBytes = Math.min(MAX_RESERVE_BYTES, fileStore.getTotalSpace() / 16);
+        this.reserve = new TmpfsReserve(directory);
     }
 
     @Override
@@ -83,10 +77,7 @@ final class TmpfsSegmentSource implements SegmentSource {
         public void populateRange(int offset, int length) throws IOException {
             long requestedBytes = populatingBytes.addAndGet(length);
             try {
-                // A tmpfs without a size limit reports 0 total bytes.
-                if (reserveBytes > 0 && fileStore.getUsableSpace() - requestedBytes < reserveBytes) {
-                    throw new IOException("the file system of " + directory + " is full");
-                }
+                reserve.checkSegmentSpace(requestedBytes);
                 fillWithZeros(offset, length);
             } finally {
                 populatingBytes.addAndGet(-length);

@@ -16,6 +16,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SharedMemoryTest {
     @Test
+    void leavesSpaceForMetadataLogAndStaging(@TempDir Path mountPoint) throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(mountPoint, 32 << 20)) {
+            Path directory = SharedMemory.prepareDirectory(mount.getPath());
+            try (SharedMemory memory = new SharedMemory(directory, 16 << 20)) {
+                assertThatThrownBy(() -> new SharedMemory(directory, 16 << 20).close())
+                        .hasMessageContaining("is full");
+                memory.prepareReadCopy(List.of(), 12 << 20, 0).run();
+                assertThat(memory.prepareReadCopy(List.of(), 13 << 20, 0)).isNull();
+            }
+        }
+    }
+
+    @Test
     void reportsFullTmpfsAndFreesAllSpace(@TempDir Path mountPoint) throws IOException {
         List<Payload> parts = List.of(new BufferPayload(Unpooled.wrappedBuffer(new byte[] {7})));
         try (TestMount mount = TestMount.mountTmpfs(mountPoint, 8 << 20)) {
@@ -23,7 +36,7 @@ class SharedMemoryTest {
             Runnable lateCopy;
             try (SharedMemory memory = new SharedMemory(directory, 4 << 20)) {
                 Path filler = mount.fillFreeSpace();
-                assertThatThrownBy(() -> new SharedMemory(directory, 4 << 20)).hasMessageContaining("fallocate failed");
+                assertThatThrownBy(() -> new SharedMemory(directory, 4 << 20)).hasMessageContaining("is full");
                 assertThat(memory.prepareReadCopy(parts, 0, 1)).isNull();
                 Files.delete(filler);
                 memory.prepareReadCopy(parts, 0, 1).run();
