@@ -65,7 +65,7 @@ final class RawConnection implements Closeable {
         channel.close();
     }
 
-    private ByteBuffer expectReply(MessageType type, int flags) throws IOException {
+    ByteBuffer expectReply(MessageType type, int flags) throws IOException {
         FrameHeader header = FrameHeader.decode(receiveBytes(FrameHeader.BYTES));
         assertThat(header).extracting(FrameHeader::type, FrameHeader::flags).containsExactly(type, flags);
         return receiveBytes(header.bodyLength());
