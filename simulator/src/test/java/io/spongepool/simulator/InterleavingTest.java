@@ -186,6 +186,37 @@ class InterleavingTest {
         verifyFileAndCleanup();
     }
 
+    @Test
+    void disksThatHangTogetherKeepTheirCopies() {
+        writeFileOnNewCluster(5);
+        List<SimulatedNode> holders = nodes.subList(1, 5);
+        evictAndTimeOutReads(holders);
+        queue.runFor(60 * SECOND);
+        holders.forEach(holder -> holder.disk.failing = false);
+        verifyFileAndCleanup();
+    }
+
+    @Test
+    void copiesOnHungDiskAreRepairedWithoutRead() {
+        writeFileOnNewCluster(5);
+        evictAndTimeOutReads(nodes.subList(1, 2));
+        queue.runFor(30 * SECOND);
+        assertThat(nodes.get(1).disk.getUsedBytes()).isZero();
+        restartNode(nodes.get(2));
+        verifyFileAndCleanup();
+    }
+
+    private void evictAndTimeOutReads(List<SimulatedNode> holders) {
+        holders.forEach(holder -> holder.execute(core -> core.getAdminService().prepareStop()));
+        queue.runFor(5 * SECOND);
+        for (SimulatedNode holder : holders) {
+            assertThat(holder.disk.getUsedBytes()).isPositive();
+            holder.faultyUntilNanos = queue.getNanos() + 60 * SECOND;
+            holder.disk.readFailureKind = Failure.Kind.TIMEOUT;
+            holder.disk.failing = true;
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void silentlyCorruptCopiesAreRepairedWithoutReadOrRestart(boolean onDisk) {

@@ -8,6 +8,8 @@ public record Failure(Kind kind, String message) {
         NO_SPACE,
         /** The bytes are lost, corrupt or unreachable, or the device failed. */
         UNAVAILABLE,
+        /** A disk has not completed a read in time. The bytes may be intact. */
+        TIMEOUT,
         /** The session has ended, or the node lost its metadata. */
         UNKNOWN_SESSION,
         UNKNOWN_FILE,

@@ -1,20 +1,28 @@
 package io.spongepool.core.holder;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Verifies every held disk copy after a restart or a disk error, using at most half of the disk's time. Owners repair
  * only what is missing from the inventory, and no task reads parity, so unreadable copies must be found and freed here.
+ * A copy whose read times out is kept and tried again: several disks can hang together, and then return all their data.
  */
 final class DiskScrubber {
+    private static final long RETRY_INTERVAL_NANOS = 5 * Durations.SECOND;
+
     private final NodeContext context;
     private final HeldCopyStore store;
     private final LeaseTable leases;
     private final Queue<HeldCopy> queue = new ArrayDeque<>();
+    private final Set<HeldCopy> timedOutCopies = new LinkedHashSet<>();
+    private long retryNanos;
     private boolean running;
     private int failedDirectoryCount;
 
@@ -33,6 +41,10 @@ final class DiskScrubber {
             for (Lease lease : leases.getLeases()) {
                 lease.copies.values().stream().filter(HeldCopy::isOnDisk).forEach(queue::add);
             }
+            verifyNextCopy();
+        } else if (!running && !timedOutCopies.isEmpty() && context.getNanos() >= retryNanos) {
+            queue.addAll(timedOutCopies);
+            timedOutCopies.clear();
             verifyNextCopy();
         }
     }
@@ -58,7 +70,12 @@ final class DiskScrubber {
                             proceed.run();
                         },
                         failure -> {
-                            store.free(copy);
+                            if (failure.kind() == Failure.Kind.TIMEOUT) {
+                                timedOutCopies.add(copy);
+                                retryNanos = context.getNanos() + RETRY_INTERVAL_NANOS;
+                            } else {
+                                store.free(copy);
+                            }
                             proceed.run();
                         }));
     }

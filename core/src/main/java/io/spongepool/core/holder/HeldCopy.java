@@ -26,6 +26,9 @@ final class HeldCopy {
     /** The copy existed when a pass of {@link PeriodicScrubber} started. */
     boolean seenByScrubber;
 
+    /** The last read timed out. Inventories omit the copy, so that its owner repairs it, but reads are still tried. */
+    boolean timedOut;
+
     HeldCopy(Lease lease, long sequence, int length, int checksum, boolean ownerBacked) {
         this.lease = lease;
         this.sequence = sequence;

@@ -152,10 +152,20 @@ final class HeldCopyStore {
         if (copy.isInMemory()) {
             memory.read(copy.address, offset, length, callback);
         } else if (copy.isOnDisk()) {
-            disk.read(copy.address, offset, length, Callback.of(callback::onSuccess, failure -> {
-                diskSuspect = true;
-                callback.onFailure(failure);
-            }));
+            disk.read(
+                    copy.address,
+                    offset,
+                    length,
+                    Callback.of(
+                            data -> {
+                                copy.timedOut = false;
+                                callback.onSuccess(data);
+                            },
+                            failure -> {
+                                diskSuspect |= !copy.timedOut;
+                                copy.timedOut = failure.kind() == Failure.Kind.TIMEOUT;
+                                callback.onFailure(failure);
+                            }));
         } else {
             callback.onFailure(createMissingFailure(copy));
         }

@@ -54,11 +54,14 @@ final class LeaseTable {
         Lease lease = renewLease(owner, renew.ownerId(), renew.leaseMillis());
         lease.horizon = Math.max(lease.horizon, renew.horizon());
         if (renew.start() > renew.horizon()
-                || SequenceDigest.compute(lease.copies, renew.start(), renew.horizon(), HeldCopy::needsOwnerBacking)
-                        == renew.digest()) {
+                || (SequenceDigest.compute(lease.copies, renew.start(), renew.horizon(), HeldCopy::needsOwnerBacking)
+                                == renew.digest()
+                        && lease.copies.values().stream().noneMatch(copy -> copy.timedOut))) {
             return new PeerMessage.LoadReply(renew.requestId(), load);
         }
-        List<Long> sequences = lease.copies.subMap(renew.start(), renew.horizon()).keySet().stream()
+        List<Long> sequences = lease.copies.subMap(renew.start(), renew.horizon()).values().stream()
+                .filter(copy -> !copy.timedOut)
+                .map(copy -> copy.sequence)
                 .limit(PeerMessage.MAX_SEQUENCE_COUNT)
                 .toList();
         long end = sequences.size() < PeerMessage.MAX_SEQUENCE_COUNT

@@ -77,8 +77,8 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
         Objects.checkFromIndexSize(offset, length, slot.length());
         DiskSegment segment = getSegment(slot);
         DiskVolume volume = getVolume(segment);
-        Runnable onTimeout = () -> core.execute(
-                () -> callback.onFailure(createReadFailure("reads in " + volume.directory.path + " have timed out")));
+        Runnable onTimeout = () -> core.execute(() -> callback.onFailure(
+                createReadFailure(Failure.Kind.TIMEOUT, "reads in " + volume.directory.path + " have timed out")));
         if (volume.readWatchdog.isStalled()) {
             onTimeout.run();
             return;
@@ -102,7 +102,7 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
             } catch (IOException e) {
                 completion = () -> {
                     buffer.release();
-                    callback.onFailure(createReadFailure(String.valueOf(e.getMessage())));
+                    callback.onFailure(createReadFailure(Failure.Kind.UNAVAILABLE, String.valueOf(e.getMessage())));
                 };
             }
             pins.unpinSlot(address);
@@ -114,8 +114,8 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
         });
     }
 
-    private static Failure createReadFailure(String reason) {
-        return new Failure(Failure.Kind.UNAVAILABLE, "Cannot read a chunk from disk: " + reason);
+    private static Failure createReadFailure(Failure.Kind kind, String reason) {
+        return new Failure(kind, "Cannot read a chunk from disk: " + reason);
     }
 
     @Override

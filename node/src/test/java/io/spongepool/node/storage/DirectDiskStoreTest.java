@@ -194,7 +194,7 @@ class DirectDiskStoreTest {
                     .toList();
 
             for (CompletableFuture<Payload> read : reads) {
-                assertThatThrownBy(read::join).hasMessageContainingAll("UNAVAILABLE", directory + " have timed out");
+                assertThatThrownBy(read::join).hasMessageContainingAll("TIMEOUT", directory + " have timed out");
             }
             assertThatThrownBy(write::join).hasMessageContaining("1 of 1 have failed");
             assertThat(driver.<Payload>startCall(

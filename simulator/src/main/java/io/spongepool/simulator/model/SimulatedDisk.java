@@ -11,6 +11,9 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     /** Every operation fails. */
     public boolean failing;
 
+    /** The kind of a failing read. */
+    public Failure.Kind readFailureKind = Failure.Kind.UNAVAILABLE;
+
     /** Other users have taken the free space. */
     public boolean full;
     /** Other jobs use the disk. */
@@ -45,8 +48,7 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     public void read(long address, int offset, int length, Callback<Payload> callback) {
         Content content = getSlot(address).content.slice(offset, length);
         if (failing) {
-            node.process.scheduleWork(
-                    () -> callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "the disk is failing")));
+            node.process.scheduleWork(() -> callback.onFailure(new Failure(readFailureKind, "the disk is failing")));
         } else {
             Payload data = node.process.createPayload(content);
             node.process.schedule(device.enqueue(length), () -> callback.onSuccess(data));
