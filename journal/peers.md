@@ -38,5 +38,26 @@ owners no disk space. The growth was still too low, and it was counted from the 
 free slots for a while. It is now counted from before the warm-up. The table predates that change.
 
 The goal of twice the best peer's throughput is missed on this VM: 1.2x with one task and 0.76x with 16. With 16 tasks all
-8 cores are busy for every store, so CPU time per byte decides. On 32 cores the figures are 0.83x and 1.02x (docs/performance.md). The single-task case is not profiled;
-its write phase (4.1 s against Valkey's 2.8) matches the 2 GiB/s at which one file's appends, applied one at a time, reach staging.
+8 cores are busy for every store, so CPU time per byte decides. On 32 cores, at 11d8edb, the figures were 0.83x and 1.02x.
+
+## Making one task fast
+
+**Roofline.** The task's thread copies and checksums every byte in each direction. A core moves about 7 GiB/s to or from
+lines that another core used last, and computes CRC32C at 21 GiB/s. For 8 GiB that is 3.1 s before any system call, so
+with Valkey near 5.8 s the limit for one thread is about 1.9x.
+
+**Profile** (13 nodes on 18 cores of a loaded machine, async-profiler). A warm run took 3.9 s to write and 2.9 s to read.
+The owner applied one append of a file at a time, at the 2.2 GiB/s of one `pread`, and one event loop copied all reads.
+
+Wrong guess: that these two serial stages were the whole cause. Making both parallel gave 3.5 s and 3.3 s. The task's
+`schedstat` then showed it asleep for 40% of the time, 1,000 times a second for 0.4 ms. At 5 GiB/s a window of 4 MiB lasts
+0.8 ms, less than a few thread wake-ups on this VM. With 16 MiB the run took 2.6 to 2.8 s and 2.2 to 2.4 s.
+
+| Tried on the loaded machine, and dropped | Result |
+|---|---|
+| Copy a block to the caller first and checksum the copy | Reads 2.25, 2.29, 2.53 s against 2.20, 2.34, 2.29 s. The cache misses only move from the checksum to the copy |
+| Touch the next 16 to 64 KiB in advance, at strides of 64 B to 4 KiB (4 GiB) | Writes 1.1 to 1.4 s and reads 1.0 to 1.5 s, against 1.1 to 1.3 s and 1.0 to 1.3 s |
+| Keep the JIT from inlining the client's socket code (512 MiB, cold JVM) | 1.17, 1.11, 1.02 core-s against 1.12, 1.15, 1.15 |
+| The JVM's default inlining in the nodes, after 25 s of load | 48.4, 42.7 core-s against 47.4, 44.2: less in the threads, more in the compiler |
+
+Kernel TLS could not be tried, because this kernel lacks it.

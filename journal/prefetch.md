@@ -14,3 +14,5 @@ One run each. Both guesses about `peak` were wrong: its reads are not short of p
 disks of tasks that finish early stand idle at the end. The parts of the last change were not measured separately, and
 the earlier runs were cut off, so its gain is not known. Stack samples of a tiny-run writer were almost all in `close`,
 waiting for the acknowledgment; that round trip is the next limit.
+
+The cause in `peak` was indeed the task's own disk; [tier-overflow.md](tier-overflow.md) has the remedy.
