@@ -8,4 +8,9 @@ cd "$directory"
 bin/spongepool archive-classes
 archive_log=$(SPONGEPOOL_JAVA_OPTS='--dry-run -Xshare:on -Xlog:cds' bin/spongepool node)
 grep 'lib/node-[0-9]*\.jsa' <<<"$archive_log"
+# The JVM would crash with SIGBUS if the launcher passed it a truncated archive.
+chmod u+w lib/node-*.jsa
+truncate --size=5M lib/node-*.jsa
+SPONGEPOOL_JAVA_OPTS=--dry-run bin/spongepool node
+bin/spongepool archive-classes
 timeout 900 bin/spongepool demo

@@ -38,23 +38,22 @@ stage_installation() {
 }
 
 # Records the classes that a node loads at start-up, for 'spongepool archive-classes'.
-record_class_list() {
-  local directory exit_code=0
-  directory=$(mktemp --directory)
+record_class_list() (
+  directory=$(mktemp --directory) || exit
+  # The node has its own session, so the signal that interrupts a build does not reach it.
+  trap 'bin/spongepool cluster stop --dir "$directory/pool" &>/dev/null; rm -rf "$directory"' EXIT
   SPONGEPOOL_JAVA_OPTS=-XX:DumpLoadedClassList=classlist env --chdir="$directory" \
     "$PWD/bin/spongepool" cluster start --dir pool --nodes 1 --memory 16m --disk 16m >/dev/null &&
     bin/spongepool cluster stop --dir "$directory/pool" >/dev/null &&
-    cp "$directory/pool/node-0/classlist" "$class_list" || exit_code=$?
-  rm -rf "$directory"
-  return $exit_code
-}
+    cp "$directory/pool/node-0/classlist" "$class_list"
+)
 
 export SPONGEPOOL_BUILD=never
 class_list=node/target/node.classlist
-if record_class_list; then
-  bin/spongepool archive-classes
-else
+if ! record_class_list; then
   echo "stage.sh: a node cannot run on this machine, so the packages have no current class list" >&2
+elif ! bin/spongepool archive-classes; then
+  echo "stage.sh: nodes of this checkout will start without a class data archive" >&2
 fi
 
 stage_installation dist/target/deb node cli client
