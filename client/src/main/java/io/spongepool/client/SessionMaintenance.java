@@ -4,29 +4,26 @@ import io.spongepool.protocol.MessageType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** The work that no caller is present to do, on one daemon thread per JVM that exists only while there is some. */
+/** Background work for sessions that have no call in progress, on daemon threads that end when they are idle. */
 final class SessionMaintenance {
     private static final long INTERVAL_SECONDS = 1;
-    private static final ScheduledThreadPoolExecutor EXECUTOR = new ScheduledThreadPoolExecutor(1, task -> {
-        Thread thread = new Thread(task, "spongepool-session-maintenance");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private static final ScheduledExecutorService REATTACH_EXECUTOR = createExecutor("spongepool-session-reattach");
 
-    static {
-        EXECUTOR.setKeepAliveTime(2 * INTERVAL_SECONDS, TimeUnit.SECONDS);
-        EXECUTOR.allowCoreThreadTimeOut(true);
-    }
+    /** One for each socket, because a close blocks until its timeout while the node is frozen. */
+    private static final Map<Path, ScheduledExecutorService> CLOSE_EXECUTORS = new ConcurrentHashMap<>();
 
     private SessionMaintenance() {}
 
     /** Reattaches an idle session after a restart of a node that cannot see this process and would end the session. */
     static void keepAttached(NodeConnection connection) {
-        repeatUntil(() -> {
+        repeatUntil(REATTACH_EXECUTOR, () -> {
             connection.lock.lock();
             try {
                 connection.pollSocket();
@@ -39,7 +36,9 @@ final class SessionMaintenance {
 
     /** Closes a session once its node is back, which would otherwise keep the files until this process ends. */
     static void closeLater(Path socket, ByteBuffer identity) {
-        repeatUntil(() -> {
+        ScheduledExecutorService executor =
+                CLOSE_EXECUTORS.computeIfAbsent(socket, unused -> createExecutor("spongepool-session-close"));
+        repeatUntil(executor, () -> {
             try (AdminClient client = AdminClient.open(socket)) {
                 client.sendRequest(new Request(MessageType.ATTACH_SESSION, identity));
                 client.sendRequest(new Request(MessageType.CLOSE_SESSION));
@@ -50,14 +49,25 @@ final class SessionMaintenance {
         });
     }
 
-    private static void repeatUntil(BooleanSupplier attempt) {
-        var unused = EXECUTOR.schedule(
+    private static void repeatUntil(ScheduledExecutorService executor, BooleanSupplier attempt) {
+        var unused = executor.schedule(
                 () -> {
                     if (!attempt.getAsBoolean()) {
-                        repeatUntil(attempt);
+                        repeatUntil(executor, attempt);
                     }
                 },
                 INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
+    }
+
+    private static ScheduledExecutorService createExecutor(String threadName) {
+        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, task -> {
+            Thread thread = new Thread(task, threadName);
+            thread.setDaemon(true);
+            return thread;
+        });
+        executor.setKeepAliveTime(2 * INTERVAL_SECONDS, TimeUnit.SECONDS);
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 }
