@@ -5,9 +5,9 @@ import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.SimulatedNode;
 import java.util.List;
 
-/** Injects one fault into a machine, lets time pass, and undoes it. */
+/** Injects one fault into a machine, advances the clock, and reverts the fault. */
 final class FaultInjector {
-    /** An owner that is away for longer may lose its leases. */
+    /** An owner that is unavailable for longer may lose its leases. */
     private static final long TOLERATED_OUTAGE_NANOS = 30 * Durations.SECOND;
 
     enum Fault {
@@ -51,7 +51,7 @@ final class FaultInjector {
             return this != DRAIN && this != POOL_SHRINK && this != CONTENDED_DISK && this != FULL_DISK;
         }
 
-        boolean takesDiskBacking() {
+        boolean removesDiskBacking() {
             return this == FULL_DISK || this == FAILING_DISK;
         }
     }
@@ -67,17 +67,17 @@ final class FaultInjector {
     }
 
     void runFault(Fault fault, List<SimulatedNode> nodes) {
-        long durationNanos = queue.drawChance(0.3)
+        long durationNanos = queue.drawBoolean(0.3)
                 ? queue.random.nextLong(70 * Durations.SECOND)
-                : queue.drawScale(Durations.MILLISECOND, TOLERATED_OUTAGE_NANOS);
-        boolean excused = fault.destroysLocalData() || durationNanos > TOLERATED_OUTAGE_NANOS;
+                : queue.drawLogUniform(Durations.MILLISECOND, TOLERATED_OUTAGE_NANOS);
+        boolean dataLossAllowed = fault.destroysLocalData() || durationNanos > TOLERATED_OUTAGE_NANOS;
         nodes.forEach(node -> checker.faultEndNanos.put(node, Long.MAX_VALUE));
 
         if (fault.isFailure()) {
             nodes.forEach(node -> node.faultyUntilNanos = Long.MAX_VALUE);
         }
         if (fault == Fault.CRASH_WITHIN_TASK) {
-            nodes.forEach(node -> node.process.armCrash((int) queue.drawScale(1, 300)));
+            nodes.forEach(node -> node.process.scheduleCrash((int) queue.drawLogUniform(1, 300)));
             queue.runUntil(() -> nodes.stream().anyMatch(node -> !node.process.isAlive()), 10 * Durations.SECOND);
         } else if (fault == Fault.GRACEFUL_STOP) {
             nodes.forEach(node -> node.execute(core -> core.getAdminService().prepareStop()));
@@ -86,13 +86,13 @@ final class FaultInjector {
         }
         for (SimulatedNode node : nodes) {
             node.info("Injecting " + fault + " for " + durationNanos / Durations.MILLISECOND + " ms");
-            if (excused) {
-                node.excusedUntilNanos = queue.getNanos() + durationNanos;
+            if (dataLossAllowed) {
+                node.dataLossAllowedUntilNanos = queue.getNanos() + durationNanos;
             }
             setFault(fault, node, true);
         }
         queue.runFor(durationNanos);
-        if (fault == Fault.DRAIN && queue.drawChance(0.5)) {
+        if (fault == Fault.DRAIN && queue.drawBoolean(0.5)) {
             checker.waitForDrain(nodes);
         }
         nodes.forEach(node -> setFault(fault, node, false));
@@ -105,7 +105,7 @@ final class FaultInjector {
             case CRASH, CRASH_WITHIN_TASK, GRACEFUL_STOP, REBOOT, EMPTY_DISK, OLD_DISK -> {
                 node.poweredOff = active && fault == Fault.REBOOT;
                 if (active) {
-                    crash(fault, node);
+                    crashNode(fault, node);
                 } else {
                     node.start();
                 }
@@ -116,10 +116,11 @@ final class FaultInjector {
                 node.receivingBlocked = active && fault != Fault.SEND_PARTITION;
             }
             case SLOW_LINK ->
-                node.extraLatencyNanos = active ? queue.drawScale(50 * Durations.MILLISECOND, 5 * Durations.SECOND) : 0;
+                node.extraLatencyNanos =
+                        active ? queue.drawLogUniform(50 * Durations.MILLISECOND, 5 * Durations.SECOND) : 0;
             case PARTIAL_PARTITION ->
                 node.blockedPeers = cluster.stream()
-                        .filter(peer -> active && peer != node && queue.drawChance(0.5))
+                        .filter(peer -> active && peer != node && queue.drawBoolean(0.5))
                         .toList();
             case CONTENDED_DISK -> node.disk.contended = active;
             case FULL_LOG -> node.log.full = active;
@@ -147,7 +148,7 @@ final class FaultInjector {
         }
     }
 
-    private static void crash(Fault fault, SimulatedNode node) {
+    private static void crashNode(Fault fault, SimulatedNode node) {
         node.kill();
         if (fault == Fault.REBOOT) {
             node.log.erase();

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** Judges what tasks observe, and what is left afterwards, against the injected faults. */
+/** Checks the results of tasks, and the final state of the nodes, against the injected faults. */
 final class PromiseChecker {
     static final long CLEANUP_DEADLINE_NANOS = 60 * Durations.SECOND;
 
@@ -40,7 +40,7 @@ final class PromiseChecker {
     /** Several machines have failed without a repair in between, so explicit errors are allowed. */
     boolean multipleFailures;
     /** No disk can fill. */
-    boolean ampleDisks;
+    boolean disksNeverFill;
 
     /** The nodes that have run a task. */
     final Set<SimulatedNode> owners = new HashSet<>();
@@ -132,7 +132,7 @@ final class PromiseChecker {
     void waitForDrain(List<SimulatedNode> drainingNodes) {
         EventQueue queue = drainingNodes.get(0).queue;
         long deadlineNanos = queue.getNanos() + DRAIN_DEADLINE_NANOS;
-        while (ampleDisks
+        while (disksNeverFill
                 && !multipleFailures
                 && drainingNodes.stream()
                         .anyMatch(node -> node.getStatus().summary().state() != HolderState.DRAINED)) {

@@ -34,6 +34,7 @@ final class RandomTask {
     private final List<TaskFile> files = new ArrayList<>();
     private long nextFileId;
     private int remainingBursts;
+    private boolean finalReadsStarted;
     private boolean finished;
 
     RandomTask(SimulatedNode node, long processId, PromiseChecker checker) {
@@ -41,8 +42,8 @@ final class RandomTask {
         this.queue = node.queue;
         this.checker = checker;
         this.startNanos = queue.getNanos();
-        this.maxIdleNanos = queue.drawScale(50 * Durations.MILLISECOND, 10 * Durations.SECOND);
-        this.remainingBursts = (int) queue.drawScale(4, 60);
+        this.maxIdleNanos = queue.drawLogUniform(50 * Durations.MILLISECOND, 10 * Durations.SECOND);
+        this.remainingBursts = (int) queue.drawLogUniform(4, 60);
         this.client = new SimulatedClient(node, processId, this::onFailure);
         checker.owners.add(node);
         queue.schedule(0, this::runNextBurst);
@@ -52,8 +53,10 @@ final class RandomTask {
         return finished;
     }
 
+    /** Proceeds to the final reads, and repeats them if they have already started. */
     void skipRemainingBursts() {
         remainingBursts = 0;
+        finalReadsStarted = false;
     }
 
     private void runNextBurst() {
@@ -68,31 +71,37 @@ final class RandomTask {
             verifyAndExit();
         }
         queue.schedule(
-                1 + queue.random.nextLong(busy || remainingBursts == 0 ? 100 * Durations.MILLISECOND : maxIdleNanos),
+                1
+                        + queue.random.nextLong(
+                                busy || (remainingBursts == 0 && !finalReadsStarted)
+                                        ? 100 * Durations.MILLISECOND
+                                        : maxIdleNanos),
                 this::runNextBurst);
     }
 
     private void startBurst() {
-        if (files.isEmpty() || (files.size() < MAX_FILE_COUNT && queue.drawChance(0.35))) {
+        if (files.isEmpty() || (files.size() < MAX_FILE_COUNT && queue.drawBoolean(0.35))) {
             files.add(0, new TaskFile(nextFileId++));
         }
-        TaskFile file = queue.drawChance(0.4) ? files.get(0) : queue.drawElement(files);
+        TaskFile file = queue.drawBoolean(0.4) ? files.get(0) : queue.drawElement(files);
         int requestCount = 1 + queue.random.nextInt(MAX_BURST_REQUESTS);
         if (file.sealed) {
             readRange(
-                    file, queue.drawChance(0.5) ? 0 : queue.random.nextLong(file.acknowledgedLength + 1), requestCount);
+                    file,
+                    queue.drawBoolean(0.5) ? 0 : queue.random.nextLong(file.acknowledgedLength + 1),
+                    requestCount);
         } else {
             appendBurst(file, requestCount);
         }
-        if (queue.drawChance(0.1)) {
+        if (queue.drawBoolean(0.1)) {
             files.remove(file);
             // The delete races with the burst, and with the moves that it causes.
-            queue.schedule(queue.drawScale(1000, Durations.SECOND), () -> {
+            queue.schedule(queue.drawLogUniform(1000, Durations.SECOND), () -> {
                 client.delete(file.id);
                 checker.expectCleanup(node, client.getSource(file.id));
             });
-        } else if (queue.drawChance(0.005)) {
-            queue.schedule(queue.drawScale(1000, Durations.SECOND), () -> exit(queue.drawChance(0.3)));
+        } else if (queue.drawBoolean(0.005)) {
+            queue.schedule(queue.drawLogUniform(1000, Durations.SECOND), () -> endTask(queue.drawBoolean(0.3)));
         }
     }
 
@@ -100,17 +109,17 @@ final class RandomTask {
         long offset = file.acknowledgedLength;
         int chunkBytes = node.settings.getChunkBytes();
         // The owner copies an append concurrently with the next only if it ends at a multiple of chunkBytes.
-        double alignedProbability = queue.drawChance(0.4) ? 0.9 : 0;
+        double alignedProbability = queue.drawBoolean(0.4) ? 0.9 : 0;
         for (int index = 1; index <= requestCount; index++) {
-            int length = queue.drawChance(alignedProbability)
+            int length = queue.drawBoolean(alignedProbability)
                     ? chunkBytes + Math.floorMod(-offset, chunkBytes)
                     : drawLength() - 1;
-            append(file, offset, length, index == requestCount && queue.drawChance(0.5));
+            submitAppend(file, offset, length, index == requestCount && queue.drawBoolean(0.5));
             offset += length;
         }
     }
 
-    private void append(TaskFile file, long offset, int length, boolean seal) {
+    private void submitAppend(TaskFile file, long offset, int length, boolean seal) {
         client.append(
                 file.id,
                 offset,
@@ -137,16 +146,16 @@ final class RandomTask {
     }
 
     private void readRange(TaskFile file, long start, int maxRequestCount) {
-        ReadMode mode = queue.drawChance(0.8) ? ReadMode.SEQUENTIAL : ReadMode.RANDOM;
+        ReadMode mode = queue.drawBoolean(0.8) ? ReadMode.SEQUENTIAL : ReadMode.RANDOM;
         long offset = start;
         for (int index = 0; index < maxRequestCount && offset < file.acknowledgedLength; index++) {
             int length = (int) Math.min(drawLength(), file.acknowledgedLength - offset);
-            read(file, offset, length, mode);
+            submitRead(file, offset, length, mode);
             offset += length;
         }
     }
 
-    private void read(TaskFile file, long offset, int length, ReadMode mode) {
+    private void submitRead(TaskFile file, long offset, int length, ReadMode mode) {
         client.read(
                 file.id,
                 offset,
@@ -156,10 +165,11 @@ final class RandomTask {
                         correct -> {
                             if (!correct && mode != ReadMode.VERIFY) {
 
-                                read(file, offset, length, ReadMode.VERIFY);
+                                submitRead(file, offset, length, ReadMode.VERIFY);
                             } else {
                                 // The client's checksums turn corruption of the owner's own chunks into an error.
-                                Violation.check(correct || isExcused(), "P2: a verified read returns wrong bytes");
+                                Violation.check(
+                                        correct || isDataLossAllowed(), "P2: a verified read returns wrong bytes");
                             }
                         },
                         failure -> {
@@ -171,32 +181,34 @@ final class RandomTask {
 
     private void verifyAndExit() {
         if (files.stream().anyMatch(file -> !file.sealed)) {
-            files.stream().filter(file -> !file.sealed).forEach(file -> append(file, file.acknowledgedLength, 0, true));
-        } else if (remainingBursts == 0) {
-            remainingBursts = -1;
+            files.stream()
+                    .filter(file -> !file.sealed)
+                    .forEach(file -> submitAppend(file, file.acknowledgedLength, 0, true));
+        } else if (!finalReadsStarted) {
+            finalReadsStarted = true;
             files.forEach(file -> readRange(file, 0, Integer.MAX_VALUE));
         } else {
-            exit(queue.drawChance(0.7));
+            endTask(queue.drawBoolean(0.7));
         }
     }
 
     private int drawLength() {
         int maxLength = node.settings.getMaxRequestBytes();
-        return queue.drawChance(0.2) ? (int) queue.drawScale(1, maxLength) : 1 + queue.random.nextInt(maxLength);
+        return queue.drawBoolean(0.2) ? (int) queue.drawLogUniform(1, maxLength) : 1 + queue.random.nextInt(maxLength);
     }
 
-    private boolean isExcused() {
-        return node.excusedUntilNanos >= startNanos;
+    private boolean isDataLossAllowed() {
+        return node.dataLossAllowedUntilNanos >= startNanos;
     }
 
     private void onFailure(Failure failure) {
         if (!finished) {
-            checker.checkDataLoss(node, failure, isExcused());
-            exit(false);
+            checker.checkDataLoss(node, failure, isDataLossAllowed());
+            endTask(false);
         }
     }
 
-    private void exit(boolean closeSession) {
+    private void endTask(boolean closeSession) {
         finished = true;
         client.exit(closeSession);
         files.forEach(file -> checker.expectCleanup(node, client.getSource(file.id)));

@@ -5,7 +5,6 @@ import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.ReadMode;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
-import io.spongepool.core.status.Metric;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;
@@ -15,7 +14,6 @@ import io.spongepool.simulator.model.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -43,7 +41,8 @@ public final class ScaleSimulation {
         ScaleSimulation simulation = new ScaleSimulation(scenario, seed);
         simulation.startNodes();
         simulation.runTasks();
-        return simulation.summarize();
+        return new ScaleResult(scenario, simulation.nodes, Collections.max(simulation.spillNanos) / 1e9)
+                .computeFigures();
     }
 
     private void startNodes() {
@@ -81,10 +80,10 @@ public final class ScaleSimulation {
 
     private void startTask(int index, long bytes) {
         SimulatedClient client = new SimulatedClient(nodes.get(index), index + 1L, ScaleSimulation::rejectFailure);
-        append(client, 0, bytes / chunkBytes * chunkBytes, queue.getNanos());
+        appendFrom(client, 0, bytes / chunkBytes * chunkBytes, queue.getNanos());
     }
 
-    private void append(SimulatedClient client, long offset, long length, long startNanos) {
+    private void appendFrom(SimulatedClient client, long offset, long length, long startNanos) {
         client.append(
                 0,
                 offset,
@@ -93,15 +92,15 @@ public final class ScaleSimulation {
                 Callback.of(
                         end -> {
                             if (end < length) {
-                                append(client, end, length, startNanos);
+                                appendFrom(client, end, length, startNanos);
                             } else {
-                                read(client, 0, length, startNanos);
+                                readFrom(client, 0, length, startNanos);
                             }
                         },
                         ScaleSimulation::rejectFailure));
     }
 
-    private void read(SimulatedClient client, long offset, long length, long startNanos) {
+    private void readFrom(SimulatedClient client, long offset, long length, long startNanos) {
         if (offset == length) {
             client.exit(true);
             spillNanos.add(queue.getNanos() - startNanos);
@@ -115,62 +114,12 @@ public final class ScaleSimulation {
                 Callback.of(
                         correct -> {
                             Violation.check(correct, "P2: a read returns wrong bytes");
-                            queue.schedule(0, () -> read(client, offset + chunkBytes, length, startNanos));
+                            queue.schedule(0, () -> readFrom(client, offset + chunkBytes, length, startNanos));
                         },
                         ScaleSimulation::rejectFailure));
     }
 
     private static void rejectFailure(Failure failure) {
         throw new Violation("P1: " + failure);
-    }
-
-    private Map<String, Double> summarize() {
-        double seconds = Collections.max(spillNanos) / 1e9;
-        List<SimulatedNode> nonSeeds = nodes.subList(0, nodes.size() - TRACKER_COUNT);
-        var admitted = nodes.stream()
-                .skip(taskCount)
-                .mapToLong(node -> node.getStatus().get(Metric.ADMITTED_BYTES_TOTAL))
-                .summaryStatistics();
-        var peers =
-                nonSeeds.stream().mapToInt(node -> node.traffic.peers.size()).summaryStatistics();
-        Map<String, Double> figures = new LinkedHashMap<>();
-        figures.put(
-                "speedup of the slowest task",
-                2.0 * scenario.taskBytes().get(0) / scenario.lender().diskRate() / seconds);
-        figures.put("busiest lender over the mean", admitted.getMax() / admitted.getAverage());
-        figures.put(
-                "rejected puts",
-                nodes.stream()
-                        .mapToDouble(node -> (double) node.getStatus().get(Metric.REJECTED_PLACEMENTS_TOTAL))
-                        .sum());
-        figures.put(
-                "share of puts to other racks",
-                nodes.stream()
-                                .mapToDouble(node -> (double) node.traffic.crossRackPutCount)
-                                .sum()
-                        / Math.max(
-                                1,
-                                nodes.stream()
-                                        .mapToLong(node -> node.traffic.putCount)
-                                        .sum()));
-        figures.put("mean peers of a node", peers.getAverage());
-        figures.put("most peers of a node", (double) peers.getMax());
-        figures.put(
-                "control messages of a node per second",
-                nonSeeds.stream()
-                                .mapToLong(node -> node.traffic.controlMessageCount)
-                                .average()
-                                .orElseThrow()
-                        / seconds);
-        figures.put(
-                "control messages of a tracker per second",
-                nodes.get(nodes.size() - 1).traffic.controlMessageCount / seconds);
-        figures.put(
-                "most log records of a node",
-                nodes.stream()
-                        .mapToDouble(node -> node.log.getMaxSnapshotRecordCount())
-                        .max()
-                        .orElseThrow());
-        return figures;
     }
 }

@@ -21,6 +21,9 @@ public final class SeededSimulation {
     /** A timed-out put and then a renewal, after which an owner knows of every lost copy. */
     private static final long DETECTION_NANOS = 25 * Durations.SECOND;
 
+    /** A holder verifies an old disk gradually, so its owners learn of losses over several renewals. */
+    private static final int MIN_HEALTHY_SECONDS = 12;
+
     private static final int REPAIR_DEADLINE_SECONDS = 300;
     private static final long LIVENESS_DEADLINE_NANOS = 3600 * Durations.SECOND;
 
@@ -34,10 +37,10 @@ public final class SeededSimulation {
         queue = new EventQueue(seed);
         network = new SimulatedNetwork(queue);
         checker = new PromiseChecker(nodes);
-        checker.ampleDisks = queue.drawChance(0.6);
+        checker.disksNeverFill = queue.drawBoolean(0.6);
     }
 
-    /** Runs a seed and returns the digest of its events, which is the same in every run. Throws at the first violation. */
+    /** Runs a seed and returns the deterministic digest of its events. Throws at the first violation. */
     public static long run(long seed) {
         SeededSimulation simulation = new SeededSimulation(seed);
         simulation.createCluster();
@@ -47,7 +50,7 @@ public final class SeededSimulation {
     }
 
     private void createCluster() {
-        int nodeCount = (int) queue.drawScale(3, 16) - queue.random.nextInt(3) / 2;
+        int nodeCount = (int) queue.drawLogUniform(3, 16) - queue.random.nextInt(3) / 2;
         int nodesPerMachine = queue.drawElement(List.of(1, 1, 1, 2, 3));
         int rackCount = 1 + queue.random.nextInt(3);
         int chunkBytes = 4096 << queue.random.nextInt(7);
@@ -57,18 +60,21 @@ public final class SeededSimulation {
                         .toList(),
                 chunkBytes,
                 queue.drawElement(List.of(1, 2, 4, 8, 8, 16)),
-                (int) queue.drawScale(6, 64),
+                (int) queue.drawLogUniform(6, 64),
                 queue.drawElement(List.of(4, 48, 48)),
-                queue.drawChance(0.2),
+                queue.drawBoolean(0.2),
                 Duration.ofSeconds(queue.drawElement(List.of(1, 10))),
-                queue.drawChance(0.15) ? 20L * chunkBytes : Long.MAX_VALUE,
-                chunkBytes * queue.drawScale(100, 3000));
+                queue.drawBoolean(0.15) ? 20L * chunkBytes : Long.MAX_VALUE,
+                chunkBytes * queue.drawLogUniform(100, 3000));
         for (int index = 0; index < nodeCount; index++) {
             int machine = index / nodesPerMachine;
             SimulatedNode.Hardware hardware = new SimulatedNode.Hardware(
-                    chunkBytes * (queue.drawScale(1, 200) - 1),
-                    chunkBytes * (checker.ampleDisks || queue.drawChance(0.2) ? 100_000 : queue.drawScale(1, 300)),
-                    chunkBytes * queue.drawScale(5, 2000));
+                    chunkBytes * (queue.drawLogUniform(1, 200) - 1),
+                    chunkBytes
+                            * (checker.disksNeverFill || queue.drawBoolean(0.2)
+                                    ? 100_000
+                                    : queue.drawLogUniform(1, 300)),
+                    chunkBytes * queue.drawLogUniform(5, 2000));
             nodes.add(new SimulatedNode(
                     queue,
                     network,
@@ -80,27 +86,27 @@ public final class SeededSimulation {
         nodes.forEach(SimulatedNode::start);
         network.lossProbability = queue.drawElement(List.of(0.0, 0.0, 0.001, 0.01));
         network.duplicateProbability = queue.drawElement(List.of(0.0, 0.02));
-        network.maxLatencyNanos = queue.drawScale(Durations.MILLISECOND, 300 * Durations.MILLISECOND);
+        network.maxLatencyNanos = queue.drawLogUniform(Durations.MILLISECOND, 300 * Durations.MILLISECOND);
     }
 
     private void runSafetyPhase() {
         FaultInjector injector = new FaultInjector(queue, nodes, checker);
-        checker.multipleFailures = queue.drawChance(0.15);
+        checker.multipleFailures = queue.drawBoolean(0.15);
         for (int round = queue.random.nextInt(4); round >= 0; round--) {
             startTasks();
-            queue.runFor(queue.drawScale(100 * Durations.MILLISECOND, 20 * Durations.SECOND));
+            queue.runFor(queue.drawLogUniform(100 * Durations.MILLISECOND, 20 * Durations.SECOND));
             FaultInjector.Fault fault = queue.drawElement(List.of(FaultInjector.Fault.values()));
             List<String> machines = Stream.generate(
                             () -> queue.drawElement(nodes).info.machineId())
                     .limit(checker.multipleFailures ? 2 : 1)
                     .toList();
-            List<SimulatedNode> victims = nodes.stream()
+            List<SimulatedNode> faultTargets = nodes.stream()
                     .filter(node -> machines.contains(node.info.machineId()))
                     .toList();
-            if (queue.drawChance(0.35)) {
-                runReclaim(fault, victims, () -> injector.runFault(fault, victims));
+            if (queue.drawBoolean(0.35)) {
+                runReclaim(fault, faultTargets, () -> injector.runFault(fault, faultTargets));
             } else {
-                injector.runFault(fault, victims);
+                injector.runFault(fault, faultTargets);
             }
             if (!checker.multipleFailures && (fault.isLatent() || round == 0 || !waitForRepair())) {
                 return;
@@ -118,23 +124,23 @@ public final class SeededSimulation {
     }
 
     /** Reclaims on some or all lenders, with a fault while the chunks move. */
-    private void runReclaim(FaultInjector.Fault fault, List<SimulatedNode> victims, Runnable runFault) {
+    private void runReclaim(FaultInjector.Fault fault, List<SimulatedNode> faultTargets, Runnable runFault) {
         long startNanos = queue.getNanos();
         double probability = queue.drawElement(List.of(0.3, 1.0));
-        // A reboot forgets the operator's command.
+        // A reboot resets the lend limit.
         List<SimulatedNode> lenders = nodes.stream()
-                .filter(node -> queue.drawChance(probability)
-                        && !(fault == FaultInjector.Fault.REBOOT && victims.contains(node)))
+                .filter(node -> queue.drawBoolean(probability)
+                        && !(fault == FaultInjector.Fault.REBOOT && faultTargets.contains(node)))
                 .toList();
-        lenders.forEach(node -> setLendLimit(node, queue.drawChance(0.7) ? 0 : node.lentMemory.getUsedBytes() / 2));
-        queue.runFor(queue.drawScale(100_000, Durations.SECOND));
+        lenders.forEach(node -> setLendLimit(node, queue.drawBoolean(0.7) ? 0 : node.lentMemory.getUsedBytes() / 2));
+        queue.runFor(queue.drawLogUniform(100_000, Durations.SECOND));
         runFault.run();
         boolean reclaimed = queue.runUntil(
                 () -> lenders.stream()
                         .allMatch(node -> node.lentMemory.getResidentBytes() <= node.lentMemory.allowedBytes),
                 startNanos + RECLAIM_DEADLINE_NANOS - queue.getNanos());
         Violation.check(
-                reclaimed || checker.multipleFailures || fault.takesDiskBacking(),
+                reclaimed || checker.multipleFailures || fault.removesDiskBacking(),
                 "P3: lent memory remains 120 s after a reclaim on {0}",
                 lenders.stream()
                         .filter(node -> node.lentMemory.getResidentBytes() > node.lentMemory.allowedBytes)
@@ -154,24 +160,24 @@ public final class SeededSimulation {
 
     private boolean waitForRepair() {
         queue.runFor(DETECTION_NANOS);
-        int quietSeconds = 0;
-        // A holder verifies an old disk gradually, so its owners learn of losses over several renewals.
-        for (int seconds = 0; seconds < REPAIR_DEADLINE_SECONDS && quietSeconds < 12; seconds++) {
-            long activity = sumMetric(Metric.CORRUPT_CHUNKS_TOTAL);
+        int healthySeconds = 0;
+        for (int seconds = 0; seconds < REPAIR_DEADLINE_SECONDS && healthySeconds < MIN_HEALTHY_SECONDS; seconds++) {
+            long corruptChunkCount = sumMetric(Metric.CORRUPT_CHUNKS_TOTAL);
             queue.runFor(Durations.SECOND);
-            quietSeconds = sumMetric(Metric.DEGRADED_STRIPES) == 0 && activity == sumMetric(Metric.CORRUPT_CHUNKS_TOTAL)
-                    ? quietSeconds + 1
+            healthySeconds = sumMetric(Metric.DEGRADED_STRIPES) == 0
+                            && corruptChunkCount == sumMetric(Metric.CORRUPT_CHUNKS_TOTAL)
+                    ? healthySeconds + 1
                     : 0;
         }
         // An owner that failed itself may have stripes with several lost members.
         Violation.check(
-                quietSeconds > 0
-                        || !checker.ampleDisks
+                healthySeconds > 0
+                        || !checker.disksNeverFill
                         || nodes.stream()
-                                .allMatch(node -> node.excusedUntilNanos != Durations.NEVER
+                                .allMatch(node -> node.dataLossAllowedUntilNanos != Durations.NEVER
                                         || node.getStatus().get(Metric.DEGRADED_STRIPES) == 0),
                 "P1: stripes stay degraded although the disks have space");
-        return quietSeconds >= 12;
+        return healthySeconds >= MIN_HEALTHY_SECONDS;
     }
 
     private long sumMetric(Metric metric) {

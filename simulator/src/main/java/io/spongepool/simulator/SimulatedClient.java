@@ -42,17 +42,17 @@ final class SimulatedClient {
 
         @Override
         public void onSuccess(T result) {
-            complete();
+            markAnswered();
             callback.onSuccess(result);
         }
 
         @Override
         public void onFailure(Failure failure) {
-            complete();
+            markAnswered();
             callback.onFailure(failure);
         }
 
-        private void complete() {
+        private void markAnswered() {
             Violation.check(pendingRequests.remove(this), "Accounting: a request is answered twice");
         }
     }
@@ -61,7 +61,7 @@ final class SimulatedClient {
         this.node = node;
         this.processId = processId;
         // A task in another PID namespace is known only by its connection.
-        long visibleProcessId = node.queue.drawChance(0.25) ? 0 : processId;
+        long visibleProcessId = node.queue.drawBoolean(0.25) ? 0 : processId;
         this.descriptor = new SessionDescriptor(
                 new SessionId(0, processId),
                 new SessionDescriptor.Token(1, processId),
@@ -71,8 +71,8 @@ final class SimulatedClient {
                 visibleProcessId,
                 0);
         this.sessionLossHandler = sessionLossHandler;
-        node.tasks.put(processId, this::connect);
-        connect();
+        node.tasks.put(processId, this::connectSession);
+        connectSession();
     }
 
     boolean hasPendingRequests() {
@@ -89,7 +89,7 @@ final class SimulatedClient {
     }
 
     void append(long fileId, long offset, int length, boolean seal, Callback<Long> callback) {
-        submit(
+        submitRequest(
                 (service, reply) -> service.append(
                         descriptor.id(),
                         fileId,
@@ -102,12 +102,12 @@ final class SimulatedClient {
 
     /** The result is false if the bytes have injected corruption. Any other wrong byte is a violation. */
     void read(long fileId, long offset, int length, ReadMode mode, Callback<Boolean> callback) {
-        this.<List<Payload>>submit(
+        this.<List<Payload>>submitRequest(
                 (service, reply) -> service.read(descriptor.id(), fileId, offset, length, mode, reply),
                 Callback.of(
                         parts -> {
                             Content actual = parts.stream()
-                                    .map(SimulatedProcess::consume)
+                                    .map(SimulatedProcess::consumeContent)
                                     .reduce(Content::concat)
                                     .orElseThrow();
                             Content expected = getContent(fileId, offset, length);
@@ -122,7 +122,7 @@ final class SimulatedClient {
     }
 
     void delete(long fileId) {
-        this.<Long>submit(
+        this.<Long>submitRequest(
                 (service, reply) -> {
                     service.deleteFile(descriptor.id(), fileId);
                     reply.onSuccess(fileId);
@@ -142,13 +142,13 @@ final class SimulatedClient {
         });
     }
 
-    private <T> void submit(BiConsumer<SpillService, Callback<T>> call, Callback<T> callback) {
+    private <T> void submitRequest(BiConsumer<SpillService, Callback<T>> call, Callback<T> callback) {
         Request<T> request = new Request<>(call, callback);
         pendingRequests.add(request);
         request.send();
     }
 
-    private void connect() {
+    private void connectSession() {
         Callback<SessionStatus> callback = Callback.of(status -> opened = true, sessionLossHandler);
         node.execute(core -> {
             if (opened) {

@@ -59,7 +59,7 @@ class DiskBackingTest {
         FaultInjector injector = new FaultInjector(queue, nodes, new PromiseChecker(nodes));
         SimulatedNode faultyNode = nodes.get(nodeIndex);
         faultyNode.faultyUntilNanos = Long.MAX_VALUE;
-        faultyNode.excusedUntilNanos = fault.destroysLocalData() ? Long.MAX_VALUE : Durations.NEVER;
+        faultyNode.dataLossAllowedUntilNanos = fault.destroysLocalData() ? Long.MAX_VALUE : Durations.NEVER;
         injector.setFault(fault, faultyNode, true);
         queue.runFor(30 * SECOND);
         injector.setFault(fault, faultyNode, false);

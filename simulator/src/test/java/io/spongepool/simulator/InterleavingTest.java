@@ -266,7 +266,7 @@ class InterleavingTest {
         startCluster(5);
         queue.runFor(3 * SECOND);
         SimulatedNode owner = nodes.get(0);
-        owner.process.armCrash(crashPointCount);
+        owner.process.scheduleCrash(crashPointCount);
         appendFile();
         assertThat(queue.runUntil(() -> !owner.process.isAlive(), SECOND)).isTrue();
         queue.runFor(30 * SECOND);

@@ -20,7 +20,7 @@ record Mutation(String file, String original, String replacement) {
     private static final String CLASS_PATH = System.getProperty("java.class.path");
 
     /** Compiles the changed file into {@code directory}. {@code original} matches any whitespace. */
-    private void compile(Path directory) throws IOException {
+    private void compileSource(Path directory) throws IOException {
         Path source = Path.of("../core/src/main/java/io/spongepool/core", file + ".java");
         String regex = original.replace(" ", "")
                 .chars()
@@ -39,7 +39,7 @@ record Mutation(String file, String original, String replacement) {
     /** Returns a class loader with the simulator and the changed core. Each mutation must change a different file. */
     static URLClassLoader createClassLoader(List<Mutation> mutations, Path directory) throws IOException {
         for (Mutation mutation : mutations) {
-            mutation.compile(directory);
+            mutation.compileSource(directory);
         }
         List<URL> urls = new ArrayList<>(List.of(directory.toUri().toURL()));
         for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {

@@ -43,7 +43,7 @@ class OverlappingReadTest {
         List<Boolean> results = new ArrayList<>();
         int readCount = 50_000;
         for (int index = 0; index < readCount; index++) {
-            int length = (int) queue.drawScale(100, CHUNK_BYTES);
+            int length = (int) queue.drawLogUniform(100, CHUNK_BYTES);
             ReadMode mode = queue.drawElement(List.of(ReadMode.SEQUENTIAL, ReadMode.RANDOM));
             client.read(
                     queue.random.nextInt(FILE_COUNT),
@@ -51,7 +51,7 @@ class OverlappingReadTest {
                     length,
                     mode,
                     Callback.of(results::add, failures::add));
-            queue.runFor(queue.drawScale(10_000, MILLISECOND));
+            queue.runFor(queue.drawLogUniform(10_000, MILLISECOND));
         }
         queue.runFor(SECOND);
         assertThat(failures).isEmpty();

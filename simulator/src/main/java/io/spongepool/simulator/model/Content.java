@@ -8,8 +8,8 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
- * Symbolic bytes: the XOR of ranges of named sources, such as files. Slices and XOR are exact, so a wrong byte is always
- * detected, and the cost does not depend on the length.
+ * Symbolic bytes: the XOR of ranges of named sources, such as files. Slices and XOR are exact, so a wrong byte is
+ * always detected, and the cost does not depend on the length.
  *
  * @param edges the sorted positions at which a source starts or stops contributing
  */
@@ -26,28 +26,28 @@ public record Content(int length, List<Edge> edges) {
     }
 
     public static Content ofSource(long source, long offset, int length) {
-        return normalize(
+        return normalizeEdges(
                 length, new ArrayList<>(List.of(new Edge(source, offset, 0), new Edge(source, offset, length))));
     }
 
     public static Content xor(List<Content> inputs) {
         List<Edge> edges = new ArrayList<>();
         inputs.forEach(input -> edges.addAll(input.edges));
-        return normalize(inputs.stream().mapToInt(Content::length).max().orElseThrow(), edges);
+        return normalizeEdges(inputs.stream().mapToInt(Content::length).max().orElseThrow(), edges);
     }
 
     public Content slice(int offset, int sliceLength) {
         Objects.checkFromIndexSize(offset, sliceLength, length);
-        return sliceLength == length ? this : translate(offset, sliceLength);
+        return sliceLength == length ? this : shiftEdges(offset, sliceLength);
     }
 
     public Content concat(Content suffix) {
-        return xor(List.of(this, suffix.translate(-length, length + suffix.length)));
+        return xor(List.of(this, suffix.shiftEdges(-length, length + suffix.length)));
     }
 
     public Content flipByte(RandomGenerator random) {
         return xor(List.of(
-                this, ofSource(random.nextLong(Long.MIN_VALUE, 0), 0, 1).translate(-random.nextInt(length), length)));
+                this, ofSource(random.nextLong(Long.MIN_VALUE, 0), 0, 1).shiftEdges(-random.nextInt(length), length)));
     }
 
     /** Undoes every {@link #flipByte}. */
@@ -66,16 +66,16 @@ public record Content(int length, List<Edge> edges) {
         return (int) hash;
     }
 
-    private Content translate(int offset, int newLength) {
+    private Content shiftEdges(int offset, int newLength) {
         List<Edge> moved = new ArrayList<>(edges.size());
         for (Edge edge : edges) {
             moved.add(new Edge(
                     edge.source, edge.shift + offset, Math.max(0, Math.min(newLength, edge.position - offset))));
         }
-        return normalize(newLength, moved);
+        return normalizeEdges(newLength, moved);
     }
 
-    private static Content normalize(int length, List<Edge> edges) {
+    private static Content normalizeEdges(int length, List<Edge> edges) {
         Collections.sort(edges);
         List<Edge> remaining = new ArrayList<>(edges.size());
         for (Edge edge : edges) {

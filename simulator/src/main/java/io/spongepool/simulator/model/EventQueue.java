@@ -15,6 +15,8 @@ public final class EventQueue {
         }
     }
 
+    private static final int MAX_EVENTS_AT_SAME_TIME = 5_000_000;
+
     public final SplittableRandom random;
     private final Queue<Event> events = new PriorityQueue<>();
     private long nanos;
@@ -49,7 +51,7 @@ public final class EventQueue {
             }
             Event event = events.remove();
             eventsAtSameTime = event.nanos() == nanos ? eventsAtSameTime + 1 : 0;
-            if (eventsAtSameTime > 5_000_000) {
+            if (eventsAtSameTime > MAX_EVENTS_AT_SAME_TIME) {
                 throw new Violation("Liveness: events repeat without time passing");
             }
             nanos = event.nanos();
@@ -63,7 +65,7 @@ public final class EventQueue {
         runUntil(() -> false, durationNanos);
     }
 
-    public boolean drawChance(double probability) {
+    public boolean drawBoolean(double probability) {
         return random.nextDouble() < probability;
     }
 
@@ -72,7 +74,7 @@ public final class EventQueue {
     }
 
     /** Draws from a log-uniform distribution, which covers small and large values alike. */
-    public long drawScale(long min, long max) {
+    public long drawLogUniform(long min, long max) {
         return (long) (min * StrictMath.pow((double) max / min, random.nextDouble()));
     }
 }

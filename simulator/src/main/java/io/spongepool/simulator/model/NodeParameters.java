@@ -4,7 +4,7 @@ import io.spongepool.core.api.CoreSettings;
 import java.time.Duration;
 import java.util.List;
 
-/** A simulated node's hardware and settings. Buffer sizes are multiples of the chunk size. */
+/** A simulated node's settings. Buffer sizes are multiples of the chunk size. */
 public record NodeParameters(
         List<String> seeds,
         int chunkBytes,

@@ -14,7 +14,7 @@ final class RateQueue {
     }
 
     /** Returns the time from now until {@code bytes} are transferred. */
-    long enqueue(long bytes) {
+    long enqueueTransfer(long bytes) {
         idleAtNanos = Math.max(idleAtNanos, queue.getNanos()) + Durations.getTransferNanos(bytes, bytesPerSecond);
         return idleAtNanos - queue.getNanos();
     }

@@ -33,15 +33,15 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
         if (urgent) {
             node.lastEvictionNanos = node.queue.getNanos();
         }
-        Content content = SimulatedProcess.consume(data);
+        Content content = SimulatedProcess.consumeContent(data);
         int capacity = ChunkStore.getSlotBytes(content.length());
         if (failing || getAvailableBytes() < capacity) {
             node.process.scheduleWork(
                     () -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, "the disk is full or failing")));
             return;
         }
-        long address = allocate(content, capacity);
-        node.process.schedule(device.enqueue(content.length()), () -> callback.onSuccess(address));
+        long address = allocateSlot(content, capacity);
+        node.process.schedule(device.enqueueTransfer(content.length()), () -> callback.onSuccess(address));
     }
 
     @Override
@@ -51,7 +51,7 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
             node.process.scheduleWork(() -> callback.onFailure(new Failure(readFailureKind, "the disk is failing")));
         } else {
             Payload data = node.process.createPayload(content);
-            node.process.schedule(device.enqueue(length), () -> callback.onSuccess(data));
+            node.process.schedule(device.enqueueTransfer(length), () -> callback.onSuccess(data));
         }
     }
 

@@ -91,7 +91,7 @@ public final class SimulatedLog implements MetadataLog {
         List.copyOf(files.keySet()).forEach(this::removeFile);
         snapshot.accept(this::applyRecord);
         expectedFiles.forEach((key, expected) -> Violation.check(
-                expected.equals(files.get(key)) || node.excusedUntilNanos >= node.queue.getNanos(),
+                expected.equals(files.get(key)) || node.dataLossAllowedUntilNanos >= node.queue.getNanos(),
                 "P6: a snapshot of {0} changes {1}",
                 node.info,
                 key));

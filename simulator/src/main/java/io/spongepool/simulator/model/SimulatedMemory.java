@@ -28,12 +28,12 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
 
     @Override
     public void write(Payload data, int capacity, Callback<Long> callback) {
-        Content content = SimulatedProcess.consume(data);
+        Content content = SimulatedProcess.consumeContent(data);
         if (full) {
             completionScheduler.accept(() -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, "injected")));
             return;
         }
-        long address = allocate(content, capacity);
+        long address = allocateSlot(content, capacity);
         Violation.check(
                 getUsedBytes() <= allowedBytes,
                 "P3: {0} allocates {1} bytes of memory, above {2}",
@@ -48,7 +48,7 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
         Slot slot = getSlot(address);
         Violation.check(offset + data.length() <= slot.capacity, "Accounting: an append overflows slot {0}", address);
         // The bytes may reach the slot although the process dies before it logs them.
-        replaceContent(slot, slot.content.slice(0, offset).concat(SimulatedProcess.consume(data)));
+        replaceContent(slot, slot.content.slice(0, offset).concat(SimulatedProcess.consumeContent(data)));
         node.process.scheduleWork(onComplete);
     }
 

@@ -31,7 +31,7 @@ public final class SimulatedNetwork {
     void send(SimulatedNode sender, String address, PeerMessage message) {
         sender.process.reachCrashPoint();
         SimulatedNode receiver = sender.getPeer(address);
-        sender.traffic.record(address, message, sender.info.rack().equals(receiver.info.rack()));
+        sender.traffic.recordMessage(address, message, sender.info.rack().equals(receiver.info.rack()));
         if (message instanceof PeerMessage.Delete delete) {
             delete.sequences().forEach(sequence -> sender.log.onDeleteSent(address, sequence));
         } else if (message instanceof PeerMessage.Evict) {
@@ -43,42 +43,44 @@ public final class SimulatedNetwork {
         }
         if (content == null) {
             // As in the real transport, a message without a payload does not wait behind those with one.
-            transmit(sender, receiver, message, null);
+            transmitMessage(sender, receiver, message, null);
             return;
         }
-        long startNanos = sender.egress.enqueue(content.length())
+        long startNanos = sender.egress.enqueueTransfer(content.length())
                 - Durations.getTransferNanos(content.length(), sender.egress.bytesPerSecond);
         queue.schedule(
                 startNanos,
                 () -> queue.schedule(
-                        receiver.ingress.enqueue(content.length()),
-                        () -> transmit(sender, receiver, message, content)));
+                        receiver.ingress.enqueueTransfer(content.length()),
+                        () -> transmitMessage(sender, receiver, message, content)));
     }
 
-    private void transmit(
+    private void transmitMessage(
             SimulatedNode sender, SimulatedNode receiver, PeerMessage message, @Nullable Content content) {
         boolean sameMachine = sender.info.machineId().equals(receiver.info.machineId());
         if ((!sameMachine && (sender.sendingBlocked || receiver.receivingBlocked))
                 || sender.blockedPeers.contains(receiver)
                 || receiver.blockedPeers.contains(sender)
-                || queue.drawChance(lossProbability)) {
+                || queue.drawBoolean(lossProbability)) {
             return;
         }
-        Runnable delivery =
-                () -> interceptor.intercept(receiver, message, () -> deliver(sender, receiver, message, content));
-        queue.schedule(queue.drawScale(MIN_LATENCY_NANOS, maxLatencyNanos) + sender.extraLatencyNanos, delivery);
-        if (queue.drawChance(duplicateProbability)) {
-            queue.schedule(queue.drawScale(MIN_LATENCY_NANOS, 8 * Durations.SECOND), delivery);
+        Runnable delivery = () ->
+                interceptor.intercept(receiver, message, () -> deliverMessage(sender, receiver, message, content));
+        queue.schedule(queue.drawLogUniform(MIN_LATENCY_NANOS, maxLatencyNanos) + sender.extraLatencyNanos, delivery);
+        if (queue.drawBoolean(duplicateProbability)) {
+            queue.schedule(queue.drawLogUniform(MIN_LATENCY_NANOS, 8 * Durations.SECOND), delivery);
         }
     }
 
-    private static void deliver(
+    private static void deliverMessage(
             SimulatedNode sender, SimulatedNode receiver, PeerMessage message, @Nullable Content content) {
         if (receiver.process.isAlive()) {
             receiver.execute(core -> core.getPeerListener()
                     .onMessage(
                             sender.info,
-                            content == null ? message : withPayload(message, receiver.process.createPayload(content))));
+                            content == null
+                                    ? message
+                                    : replacePayload(message, receiver.process.createPayload(content))));
         } else if (!receiver.poweredOff) {
             sender.execute(core -> core.getPeerListener().onDisconnect(receiver.info.address()));
         }
@@ -86,12 +88,12 @@ public final class SimulatedNetwork {
 
     private static @Nullable Content consumePayload(PeerMessage message) {
         if (message instanceof PeerMessage.Put put) {
-            return SimulatedProcess.consume(put.data());
+            return SimulatedProcess.consumeContent(put.data());
         }
-        return message instanceof PeerMessage.GetReply reply ? SimulatedProcess.consume(reply.data()) : null;
+        return message instanceof PeerMessage.GetReply reply ? SimulatedProcess.consumeContent(reply.data()) : null;
     }
 
-    private static PeerMessage withPayload(PeerMessage message, Payload data) {
+    private static PeerMessage replacePayload(PeerMessage message, Payload data) {
         if (message instanceof PeerMessage.Put put) {
             return new PeerMessage.Put(
                     put.requestId(),

@@ -34,7 +34,7 @@ public final class SimulatedNode implements EventLog {
     final StorageAudit audit = new StorageAudit(this);
     public final Traffic traffic = new Traffic();
 
-    /** The live tasks by process id, each with what it does when the node has restarted. */
+    /** The live tasks by process id, each with its handler for a restart of the node. */
     public final Map<Long, Runnable> tasks = new LinkedHashMap<>();
 
     public SimulatedProcess process;
@@ -44,8 +44,8 @@ public final class SimulatedNode implements EventLog {
     /** When this node last wrote an evicted chunk or asked an owner to move one. */
     public long lastEvictionNanos = Durations.NEVER;
 
-    /** Until when this node's own failure excuses its tasks' errors. */
-    public long excusedUntilNanos = Durations.NEVER;
+    /** Until when this node's own failure permits errors in its tasks. */
+    public long dataLossAllowedUntilNanos = Durations.NEVER;
     /** Until when any fault affects this node. */
     public long faultyUntilNanos = Durations.NEVER;
     /** Peers learn of the dead process only by a timeout. */

@@ -34,7 +34,7 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
     }
 
     /** Returns the content of {@code payload} and releases it. */
-    public static Content consume(Payload payload) {
+    public static Content consumeContent(Payload payload) {
         payload.release();
         return ((Reference) payload).content;
     }
@@ -51,7 +51,7 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
     }
 
     /** Makes the process die within a task, just before or after the given log append or send from now. */
-    public void armCrash(int crashPointCount) {
+    public void scheduleCrash(int crashPointCount) {
         remainingCrashPoints = crashPointCount;
     }
 
@@ -72,7 +72,7 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
     public void setPaused(boolean value) {
         paused = value;
         while (!paused && !pausedTasks.isEmpty()) {
-            run(pausedTasks.remove());
+            runTask(pausedTasks.remove());
         }
     }
 
@@ -83,17 +83,18 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-        queue.schedule(delayNanos, () -> run(task));
+        queue.schedule(delayNanos, () -> runTask(task));
     }
 
     @Override
     public void computeChecksum(Payload data, IntConsumer callback) {
-        scheduleWork(() -> callback.accept(consume(data).computeChecksum()));
+        scheduleWork(() -> callback.accept(consumeContent(data).computeChecksum()));
     }
 
     @Override
     public void computeParity(List<Payload> inputs, Consumer<Parity> callback) {
-        List<Content> contents = inputs.stream().map(SimulatedProcess::consume).toList();
+        List<Content> contents =
+                inputs.stream().map(SimulatedProcess::consumeContent).toList();
         Content parity = Content.xor(contents);
         scheduleWork(() -> callback.accept(new Parity(
                 createPayload(parity),
@@ -103,14 +104,14 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
 
     /** Completes work of another thread after a random time, so that completions are reordered. */
     void scheduleWork(Runnable completion) {
-        schedule(queue.drawScale(1000, MAX_WORK_NANOS), completion);
+        schedule(queue.drawLogUniform(1000, MAX_WORK_NANOS), completion);
     }
 
     void kill() {
         alive = false;
     }
 
-    private void run(Runnable task) {
+    private void runTask(Runnable task) {
         if (paused) {
             pausedTasks.add(task);
         } else if (alive) {

@@ -50,7 +50,7 @@ public abstract class SlotStore implements ChunkStore {
     /** Changes one byte in each slot, with the given probability. */
     public void corruptSlots(double probability) {
         for (Slot slot : slots.values()) {
-            if (node.queue.drawChance(probability)) {
+            if (node.queue.drawBoolean(probability)) {
                 replaceContent(slot, slot.content.flipByte(node.queue.random));
             }
         }
@@ -96,7 +96,7 @@ public abstract class SlotStore implements ChunkStore {
         slots.values().forEach(slot -> slot.restored = false);
     }
 
-    long allocate(Content content, int capacity) {
+    long allocateSlot(Content content, int capacity) {
         Violation.check(
                 content.length() > 0 && content.length() <= capacity,
                 "Accounting: {0} bytes do not fit a slot of {1}",

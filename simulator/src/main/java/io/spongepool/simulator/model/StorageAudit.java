@@ -79,7 +79,7 @@ final class StorageAudit {
         Violation.check(
                 copyCounts.containsKey(put.content())
                         || node.faultyUntilNanos >= put.sentNanos()
-                        || put.owner().excusedUntilNanos >= put.sentNanos(),
+                        || put.owner().dataLossAllowedUntilNanos >= put.sentNanos(),
                 "P1: {0} drops a committed copy of {1} without a fault",
                 node.info,
                 put.owner().info);

@@ -14,7 +14,7 @@ public final class Traffic {
     public long putCount;
     public long crossRackPutCount;
 
-    void record(String address, PeerMessage message, boolean sameRack) {
+    void recordMessage(String address, PeerMessage message, boolean sameRack) {
         peers.add(address);
         if (message instanceof PeerMessage.Put) {
             putCount++;
