@@ -33,6 +33,13 @@
       <groupId>io.spongepool</groupId>
       <artifactId>spongepool-node</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

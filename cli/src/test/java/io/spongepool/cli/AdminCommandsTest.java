@@ -5,6 +5,7 @@ import static io.spongepool.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.client.SpillSession;
+import io.spongepool.client.testing.SeededFile;
 import io.spongepool.node.admin.StatusReport;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
@@ -32,7 +33,7 @@ final class AdminCommandsTest {
 
     private static LocalCluster cluster;
     private SpillSession session;
-    private RandomFile file;
+    private SeededFile file;
 
     @BeforeAll
     static void startCluster() throws IOException {
@@ -52,7 +53,7 @@ final class AdminCommandsTest {
     @BeforeEach
     void writeFile() throws IOException {
         session = SpillSession.open(cluster.getNode(0).getSocket(), TASK_NAME);
-        file = RandomFile.create(session, 1, FILE_MEBIBYTES);
+        file = SeededFile.writeFile(session, FILE_MEBIBYTES, 1);
     }
 
     @AfterEach

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.spongepool.node.admin.StatusReport;
 import io.spongepool.node.cluster.Launcher;
 import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,7 +105,7 @@ final class ClusterCommandTest {
                 """);
         try (LocalCluster cluster = LocalCluster.builder(directory).nodeCount(1).start()) {
             Process task = new ProcessBuilder(
-                            System.getProperty("java.home") + "/bin/java",
+                            Commands.getJdkTool("java"),
                             "-cp",
                             readOutput("classpath").strip(),
                             source.toString(),

@@ -4,6 +4,7 @@ import static io.spongepool.cli.CommandResult.readOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.client.SpillSession;
+import io.spongepool.client.testing.SeededFile;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
@@ -34,7 +35,7 @@ final class CredentialRotationTest {
                 SpillSession session = SpillSession.open(cluster.getNode(0).getSocket(), "long task")) {
             Path tlsDirectory = directory.resolve("tls");
             String oldAuthority = Files.readString(tlsDirectory.resolve("trusted.pem"));
-            RandomFile longLivedFile = RandomFile.create(session, 0, 160);
+            SeededFile longLivedFile = SeededFile.writeFile(session, 160, 0);
             assertThat(cluster.getNode(0).getMetric("REMOTE_PLACEMENTS_TOTAL")).isPositive();
             Future<Integer> verifiedFileCount = executor.submit(() -> spillUntil(cluster.getNode(1), rotated));
 
@@ -63,7 +64,7 @@ final class CredentialRotationTest {
         int fileCount = 0;
         try (SpillSession session = SpillSession.open(node.getSocket(), "busy task")) {
             while (!finished.get()) {
-                RandomFile file = RandomFile.create(session, ++fileCount, 80);
+                SeededFile file = SeededFile.writeFile(session, 80, ++fileCount);
                 file.verifyContents();
                 file.file().delete();
             }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ModuleBoundariesTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("io.spongepool");
 
     @ParameterizedTest

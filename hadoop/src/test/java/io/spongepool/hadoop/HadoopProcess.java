@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,7 +39,7 @@ final class HadoopProcess implements AutoCloseable {
     HadoopProcess(List<String> commandPrefix, String classPath, String mainClass, List<String> arguments, Path logFile)
             throws IOException {
         List<String> command = new ArrayList<>(commandPrefix);
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(Commands.getJdkTool("java"));
         command.addAll(List.of(JVM_OPTIONS.split(" ")));
         command.add("-Djava.io.tmpdir=" + logFile.getParent());
         command.addAll(List.of("-cp", classPath, mainClass));

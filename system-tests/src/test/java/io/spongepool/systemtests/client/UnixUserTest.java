@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -66,7 +67,7 @@ class UnixUserTest {
                     directory.resolve("jvm.options"));
             processes.add(createCommand(
                             NODE_USER_ID,
-                            Path.of(System.getProperty("java.home"), "bin/java"),
+                            Commands.getJdkTool("java"),
                             "@" + options,
                             "-cp",
                             getClassPath(),

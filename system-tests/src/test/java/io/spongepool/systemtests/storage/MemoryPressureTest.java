@@ -1,12 +1,13 @@
 package io.spongepool.systemtests.storage;
 
-import static io.spongepool.systemtests.storage.SeededFile.MIB;
+import static io.spongepool.client.testing.SeededFile.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.spongepool.client.AdminClient;
 import io.spongepool.client.SpillSession;
+import io.spongepool.client.testing.SeededFile;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
