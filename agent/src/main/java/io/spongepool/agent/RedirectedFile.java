@@ -98,14 +98,14 @@ public final class RedirectedFile extends File {
     /** Returns a stream at an unspecified position, which the caller passes to {@link #releaseInput}. */
     synchronized SpillInputStream acquireInput() throws IOException {
         if (writeFailure != null) {
-            throw raiseReadFailure("write", writeFailure);
+            throw throwReadFailure("write", writeFailure);
         }
         SpillInputStream input = idleInput;
         idleInput = null;
         try {
             return input != null ? input : content.openInputStream();
         } catch (IOException e) {
-            throw raiseReadFailure("open", e);
+            throw throwReadFailure("open", e);
         }
     }
 
@@ -117,8 +117,8 @@ public final class RedirectedFile extends File {
         }
     }
 
-    IOException raiseReadFailure(String failedOperation, IOException cause) throws IOException {
-        throw store.raiseReadFailure(describeFailure(failedOperation, cause));
+    IOException throwReadFailure(String failedOperation, IOException cause) throws IOException {
+        throw store.throwReadFailure(describeFailure(failedOperation, cause));
     }
 
     /**

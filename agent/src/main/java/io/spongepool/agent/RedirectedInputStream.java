@@ -136,7 +136,7 @@ final class RedirectedInputStream extends FileInputStream {
                 // No data is lost: Spark closes and deletes spills while its read-ahead threads still read them.
                 throw file.describeFailure("read", e);
             }
-            throw file.raiseReadFailure("read", e);
+            throw file.throwReadFailure("read", e);
         }
     }
 }

@@ -100,7 +100,7 @@ public final class SpillStore implements AutoCloseable {
     }
 
     /** Records {@code failure} and always throws it, as the store's {@link ReadFailureType}. */
-    IOException raiseReadFailure(IOException failure) throws IOException {
+    IOException throwReadFailure(IOException failure) throws IOException {
         readFailure = failure;
         if (readFailureType == ReadFailureType.IO_ERROR) {
             throw new IOError(failure);

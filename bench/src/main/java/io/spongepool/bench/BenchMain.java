@@ -13,7 +13,7 @@ import io.spongepool.bench.scenario.Store;
 import io.spongepool.bench.testbed.Cleanup;
 import io.spongepool.bench.testbed.HostShare;
 import io.spongepool.bench.testbed.Testbed;
-import io.spongepool.node.admin.Text;
+import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.Units;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -105,7 +105,7 @@ public final class BenchMain implements Callable<Integer> {
         System.exit(new CommandLine(new BenchMain())
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((error, command, parsed) -> {
-                    System.err.println("spongepool bench: " + Text.describeError(error));
+                    System.err.println("spongepool bench: " + DisplayText.describeError(error));
                     return error instanceof IllegalArgumentException ? 2 : 1;
                 })
                 .execute(arguments));

@@ -1,6 +1,6 @@
 package io.spongepool.cli;
 
-import io.spongepool.node.admin.Text;
+import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,7 +82,7 @@ public final class CliMain {
                 || error instanceof IllegalArgumentException)) {
             throw error;
         }
-        command.getErr().println("spongepool: " + Text.describeError(error));
+        command.getErr().println("spongepool: " + DisplayText.describeError(error));
         return 1;
     }
 }

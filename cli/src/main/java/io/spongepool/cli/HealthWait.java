@@ -1,9 +1,9 @@
 package io.spongepool.cli;
 
 import io.spongepool.client.AdminClient;
+import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.admin.NodeAdminHandler;
 import io.spongepool.node.admin.StatusReport;
-import io.spongepool.node.admin.Text;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -46,7 +46,7 @@ final class HealthWait {
             long count = cluster.degradedStripeCount();
             return count == 0 ? Optional.empty() : Optional.of(Table.formatCount(count, "degraded stripe"));
         } catch (IOException e) {
-            return Optional.of(Text.describeError(e));
+            return Optional.of(DisplayText.describeError(e));
         }
     }
 }

@@ -5,11 +5,11 @@ import static io.spongepool.node.config.Units.formatSize;
 
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
+import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.admin.StatusReport;
 import io.spongepool.node.admin.StatusReport.Cluster;
 import io.spongepool.node.admin.StatusReport.NodeRow;
 import io.spongepool.node.admin.StatusReport.SessionRow;
-import io.spongepool.node.admin.Text;
 import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,7 +48,7 @@ final class StatusFormat {
         }
         sections.add("This node: %s, %s, %s"
                 .formatted(
-                        Text.escapeControlCharacters(report.node().address()),
+                        DisplayText.escapeControlCharacters(report.node().address()),
                         formatState(report),
                         formatCount(report.node().sessionCount(), "session")));
         sections.add(formatSessions(report.sessions(), maxRowCount));

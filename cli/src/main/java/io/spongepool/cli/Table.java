@@ -1,6 +1,6 @@
 package io.spongepool.cli;
 
-import io.spongepool.node.admin.Text;
+import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.Units;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,7 @@ final class Table<T> {
             List<String> cells = Stream.concat(
                             Stream.of(column.heading()),
                             visibleRows.stream()
-                                    .map(row -> Text.escapeControlCharacters(
+                                    .map(row -> DisplayText.escapeControlCharacters(
                                             String.valueOf(column.cell().apply(row)))))
                     .toList();
             int width = cells.stream().mapToInt(String::length).max().orElseThrow();

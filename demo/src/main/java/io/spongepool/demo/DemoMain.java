@@ -7,10 +7,10 @@ import io.spongepool.hadoop.SpongepoolProperties;
 import io.spongepool.hadoop.SpongepoolShuffle;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -105,15 +105,9 @@ public final class DemoMain {
 
     private Process startJob(String name, String... options) throws IOException {
         Path directory = workspace.createDirectory(name);
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx" + HEAP_BYTES,
-                "-XX:+UseSerialGC",
-                "-XX:NewRatio=7",
-                "-XX:-UsePerfData",
-                "-cp",
-                System.getProperty("java.class.path"),
-                RetailJob.class.getName(),
+        List<String> command = Commands.createJavaCommand(
+                RetailJob.class, "-Xmx" + HEAP_BYTES, "-XX:+UseSerialGC", "-XX:NewRatio=7", "-XX:-UsePerfData");
+        command.addAll(List.of(
                 "-Dhadoop.tmp.dir=" + directory,
                 "-Dmapreduce.jobtracker.staging.root.dir=" + directory,
                 "-Dmapreduce.task.progress-report.interval=500",

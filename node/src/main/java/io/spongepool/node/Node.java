@@ -7,11 +7,11 @@ import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.port.MetadataLog;
 import io.spongepool.core.status.Metric;
+import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.admin.NodeAdminHandler;
 import io.spongepool.node.admin.NodeSnapshot;
 import io.spongepool.node.admin.StatusCollector;
 import io.spongepool.node.admin.StatusSource;
-import io.spongepool.node.admin.Text;
 import io.spongepool.node.buffer.NodeAllocator;
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.NodeConfig;
@@ -19,10 +19,8 @@ import io.spongepool.node.config.Settings;
 import io.spongepool.node.config.Units;
 import io.spongepool.node.http.StatusServer;
 import io.spongepool.node.local.LocalServer;
-import io.spongepool.node.local.LocalSettings;
 import io.spongepool.node.memory.OomScore;
 import io.spongepool.node.memory.PoolLimitController;
-import io.spongepool.node.memory.PoolSettings;
 import io.spongepool.node.metadata.CorruptLogException;
 import io.spongepool.node.metadata.LogQuarantine;
 import io.spongepool.node.os.ProcfsProcessMonitor;
@@ -33,20 +31,16 @@ import io.spongepool.node.security.Credentials;
 import io.spongepool.node.storage.AffinityExecutor;
 import io.spongepool.node.storage.DirectDiskStore;
 import io.spongepool.node.storage.DirectoryLock;
-import io.spongepool.node.storage.DiskSettings;
 import io.spongepool.node.storage.MappedMemoryStore;
 import io.spongepool.node.storage.ParityProcessor;
 import io.spongepool.node.storage.PayloadWorkers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -63,6 +57,7 @@ final class Node {
     private static final long EVICTION_POLL_MILLIS = 20;
 
     private final NodeConfig config;
+    private final PidFile pidFile;
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CoreExecutor core;
     private final AdminService admin;
@@ -70,10 +65,11 @@ final class Node {
     /** Starts the node. After a failure the caller exits, which releases whatever was opened. */
     Node(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
         this.config = config;
+        pidFile = new PidFile(config.find(Settings.NODE_PID_FILE).orElse(null));
         StartupChecks.checkMachine(config);
         Credentials credentials = config.get(Settings.TLS_ENABLED) ? loadCredentials(config) : null;
         Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
-        register(DirectoryLock.acquire(memoryDirectory, config.get(Settings.DISK_DIRECTORIES)));
+        registerResource(DirectoryLock.acquire(memoryDirectory, config.get(Settings.DISK_DIRECTORIES)));
         OomScore.preferThisProcess();
         MetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryDirectory, config.getStagingBytes());
 
@@ -84,9 +80,9 @@ final class Node {
         MemoryStore localMemory = MappedMemoryStore.openLocal(memoryDirectory, workers, core);
         AffinityExecutor affinity = new AffinityExecutor(workers);
         MemoryStore lentMemory = MappedMemoryStore.openLent(workers, affinity, core);
-        PeerNetwork network =
-                register(bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
-        DirectDiskStore disk = DirectDiskStore.open(createDiskSettings(config), allocator, core);
+        PeerNetwork network = registerResource(
+                bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
+        DirectDiskStore disk = DirectDiskStore.open(ComponentSettings.createDiskSettings(config), allocator, core);
         NodeCore nodeCore = new NodeCore(
                 config.getNodeInfo(),
                 config,
@@ -104,8 +100,8 @@ final class Node {
         admin = nodeCore.getAdminService();
         startCore(nodeCore, memoryDirectory);
 
-        PoolLimitController poolLimit =
-                PoolLimitController.start(createPoolSettings(config), admin, localMemory, lentMemory, core);
+        PoolLimitController poolLimit = PoolLimitController.start(
+                ComponentSettings.createPoolSettings(config), admin, localMemory, lentMemory, core);
         network.start(nodeCore.getPeerListener());
         StatusSource status = new StatusCollector(
                 admin,
@@ -116,13 +112,10 @@ final class Node {
                         disk.listFailedDirectories(),
                         credentials == null ? null : credentials.getExpiry()));
         if (config.get(Settings.HTTP_PORT) != 0) {
-            register(StatusServer.start(config.resolveHttpAddress(), status));
+            registerResource(StatusServer.start(config.resolveHttpAddress(), status));
         }
-        register(LocalServer.start(
-                new LocalSettings(
-                        config.get(Settings.NODE_SOCKET),
-                        config.get(Settings.MEMORY_DIRECTORY),
-                        config.getAdminUserIds()),
+        registerResource(LocalServer.start(
+                ComponentSettings.createLocalSettings(config),
                 nodeCore.getSpillService(),
                 new NodeAdminHandler(admin, core, status, poolLimit),
                 allocator,
@@ -133,13 +126,7 @@ final class Node {
 
     /** Writes the pid file, which therefore also signals that the node is ready. */
     void announceReady() throws IOException {
-        Optional<Path> pidFile = config.find(Settings.NODE_PID_FILE);
-        if (pidFile.isPresent()) {
-            Files.createDirectories(pidFile.get().getParent());
-            Path temporaryFile = Files.writeString(
-                    Path.of(pidFile.get() + ".tmp"), ProcessHandle.current().pid() + "\n");
-            Files.move(temporaryFile, pidFile.get(), StandardCopyOption.ATOMIC_MOVE);
-        }
+        pidFile.writeProcessId();
         NodeInfo self = config.getNodeInfo();
         LOG.info(
                 "Node {} is ready: machine {}, rack {}, link {}/s, socket {}",
@@ -166,10 +153,7 @@ final class Node {
             Thread.sleep(EVICTION_POLL_MILLIS);
         }
         core.close();
-        Optional<Path> pidFile = config.find(Settings.NODE_PID_FILE);
-        if (pidFile.isPresent()) {
-            Files.deleteIfExists(pidFile.get());
-        }
+        pidFile.deleteIfExists();
         for (AutoCloseable resource : resources) {
             resource.close();
         }
@@ -193,7 +177,7 @@ final class Node {
         return CompletableFuture.supplyAsync(admin::getStatus, core).join().get(Metric.LENT_BYTES);
     }
 
-    private <T extends AutoCloseable> T register(T resource) {
+    private <T extends AutoCloseable> T registerResource(T resource) {
         resources.addFirst(resource);
         return resource;
     }
@@ -201,7 +185,7 @@ final class Node {
     private PeerNetwork bindNetwork(
             @Nullable Credentials credentials, NodeAllocator allocator, Executor listenerExecutor)
             throws ConfigException {
-        PeerSettings settings = createPeerSettings(config);
+        PeerSettings settings = ComponentSettings.createPeerSettings(config);
         try {
             return PeerNetwork.bind(config.getNodeInfo(), settings, credentials, allocator, listenerExecutor);
         } catch (IOException e) {
@@ -214,31 +198,7 @@ final class Node {
         try {
             return Credentials.load(config.getTlsDirectory());
         } catch (IOException e) {
-            throw new ConfigException(Settings.TLS_DIRECTORY + ": " + Text.describeError(e), e);
+            throw new ConfigException(Settings.TLS_DIRECTORY + ": " + DisplayText.describeError(e), e);
         }
-    }
-
-    private static PeerSettings createPeerSettings(NodeConfig config) throws ConfigException {
-        return new PeerSettings(
-                config.resolvePeerAddress(),
-                config.find(Settings.NETWORK_THREADS).orElse(0),
-                config.find(Settings.NETWORK_SEND_RATE).orElse(0L),
-                config.find(Settings.NETWORK_RECEIVE_RATE).orElse(0L),
-                config.get(Settings.NETWORK_COMPRESSION));
-    }
-
-    private static DiskSettings createDiskSettings(NodeConfig config) {
-        return new DiskSettings(
-                config.get(Settings.DISK_DIRECTORIES),
-                config.getLimit(Settings.DISK_SIZE),
-                config.get(Settings.DISK_RESERVE),
-                config.find(Settings.DISK_WRITE_RATE).orElse(0L));
-    }
-
-    private static PoolSettings createPoolSettings(NodeConfig config) {
-        return new PoolSettings(
-                config.getLimit(Settings.MEMORY_SIZE),
-                config.find(Settings.MEMORY_HEADROOM).orElse(PoolSettings.AUTOMATIC_HEADROOM),
-                config.getStagingBytes());
     }
 }

@@ -1,6 +1,6 @@
 package io.spongepool.node;
 
-import io.spongepool.node.admin.Text;
+import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +10,9 @@ import org.slf4j.LoggerFactory;
 /** The node process. Its only argument is the configuration file. */
 public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
+    /** {@code EX_SOFTWARE} in sysexits.h. */
+    private static final int INTERNAL_ERROR_EXIT_CODE = 70;
 
     private NodeMain() {}
 
@@ -22,7 +25,7 @@ public final class NodeMain {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndHalt(node), "spongepool-stop"));
             node.announceReady();
         } catch (IOException e) {
-            System.err.println("spongepool: " + Text.describeError(e));
+            System.err.println("spongepool: " + DisplayText.describeError(e));
             System.exit(1);
         }
         Thread.currentThread().join();
@@ -43,7 +46,7 @@ public final class NodeMain {
         try {
             LOG.error("Exiting after an unexpected error", error);
         } finally {
-            Runtime.getRuntime().halt(70);
+            Runtime.getRuntime().halt(INTERNAL_ERROR_EXIT_CODE);
         }
     }
 }

@@ -2,7 +2,7 @@ package io.spongepool.node;
 
 import io.spongepool.core.NodeCore;
 import io.spongepool.core.port.EventLog;
-import io.spongepool.node.admin.Text;
+import io.spongepool.node.admin.DisplayText;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,11 +12,11 @@ final class OperatorLog implements EventLog {
 
     @Override
     public void info(String message) {
-        LOG.info("{}", Text.escapeControlCharacters(message));
+        LOG.info("{}", DisplayText.escapeControlCharacters(message));
     }
 
     @Override
     public void warn(String message) {
-        LOG.warn("{}", Text.escapeControlCharacters(message));
+        LOG.warn("{}", DisplayText.escapeControlCharacters(message));
     }
 }

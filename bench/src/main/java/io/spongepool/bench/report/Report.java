@@ -22,15 +22,17 @@ public record Report(
         long mismatches,
         List<String> unenforcedLimits,
         Map<String, Variant> variants) {
+    private static final int MAX_PRINTED_ERRORS = 10;
+
     /** Prefixes of the measurements that only faults and other jobs produce. */
     private static final Pattern TABLE_MEASUREMENTS = Pattern.compile("disk_job_|own_task_|reclaim_|repair_");
 
-    /** {@code speedup} compares Spongepool with the fastest other store, apart from the RAM disk, which is the limit. */
+    /** {@code speedup} compares Spongepool with the fastest other store except the RAM disk, which is the limit. */
     public record Variant(@Nullable Double speedup, boolean headline, Map<String, RunSummary> stores) {}
 
     public static Report create(List<RunResult> results) {
         Map<String, Variant> variants = new LinkedHashMap<>();
-        groupBy(results, RunResult::variant).forEach((name, runs) -> variants.put(name, createVariant(runs)));
+        groupResults(results, RunResult::variant).forEach((name, runs) -> variants.put(name, createVariant(runs)));
         List<RunSummary> summaries = variants.values().stream()
                 .flatMap(variant -> variant.stores().values().stream())
                 .toList();
@@ -83,7 +85,7 @@ public record Report(
                 }
             });
             run.errors().stream()
-                    .limit(10)
+                    .limit(MAX_PRINTED_ERRORS)
                     .forEach(error -> table.append("  error: ").append(error).append('\n'));
         }));
         unenforcedLimits.forEach(
@@ -98,7 +100,7 @@ public record Report(
     private static Variant createVariant(List<RunResult> results) {
         Map<String, RunSummary> stores = new LinkedHashMap<>();
         List<Double> competitorSeconds = new ArrayList<>();
-        groupBy(results, RunResult::store).forEach((store, runs) -> {
+        groupResults(results, RunResult::store).forEach((store, runs) -> {
             RunSummary summary = RunSummary.summarize(runs);
             stores.put(store.toString(), summary);
             if (store != Store.SPONGEPOOL && store != Store.RAM_DISK) {
@@ -116,7 +118,7 @@ public record Report(
                 stores);
     }
 
-    private static <K> Map<K, List<RunResult>> groupBy(List<RunResult> results, Function<RunResult, K> key) {
+    private static <K> Map<K, List<RunResult>> groupResults(List<RunResult> results, Function<RunResult, K> key) {
         return results.stream().collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()));
     }
 }

@@ -7,7 +7,7 @@ import io.spongepool.bench.scenario.Store;
 import io.spongepool.bench.scenario.TaskSpec;
 import io.spongepool.bench.testbed.Concurrency;
 import io.spongepool.bench.testbed.Testbed;
-import io.spongepool.node.admin.Text;
+import io.spongepool.node.admin.DisplayText;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,7 +143,8 @@ public final class BenchRun {
     }
 
     private void prepareEngineJob(Deployment deployment) throws IOException {
-        NodeSpec node = NodeSpec.selectGroup(testbed.nodes, "owners").get(0);
+        NodeSpec node =
+                NodeSpec.selectGroup(testbed.nodes, NodeSpec.OWNER_GROUP).get(0);
         List<String> prefix = pageCacheLimits.getCommandPrefix(node);
         String address = deployment.getAddresses(node).get(0);
         boolean spongepool = store == Store.SPONGEPOOL;
@@ -199,7 +200,7 @@ public final class BenchRun {
                 activity.run(startMillis);
             } catch (IOException e) {
                 // Throwing would discard the results of this run and all earlier ones.
-                recorder.errors.add(Text.describeError(e));
+                recorder.errors.add(DisplayText.describeError(e));
             } finally {
                 running.countDown();
             }

@@ -7,7 +7,6 @@ import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ final class HdfsDeployment implements Deployment {
                 .waitFor();
         PeerServers.startServer(
                 createCommand(NameNode.class, nameDirectory), nameDirectory, "RPC up at", testbed.cleanup);
-        Concurrency.runConcurrently(NodeSpec.selectGroup(testbed.nodes, "lenders"), node -> {
+        Concurrency.runConcurrently(NodeSpec.selectGroup(testbed.nodes, NodeSpec.LENDER_GROUP), node -> {
             Path dataDirectory = directory.resolve("datanode-" + node.index());
             PeerServers.startServer(
                     createCommand(DataNode.class, dataDirectory), dataDirectory, "sent block report", testbed.cleanup);
@@ -56,13 +55,13 @@ final class HdfsDeployment implements Deployment {
         for (String listener : List.of("namenode.http-", "datanode.", "datanode.http.", "datanode.ipc.")) {
             settings.put("dfs." + listener + "address", "127.0.0.1:0");
         }
-        List<String> command = new ArrayList<>(Commands.createJavaCommand(
+        List<String> command = Commands.createJavaCommand(
                 mainClass,
                 "-XX:+UseSerialGC",
                 "-Xms128m",
                 "-Xmn64m",
                 "-XX:-UsePerfData",
-                "-Djava.io.tmpdir=" + serverDirectory));
+                "-Djava.io.tmpdir=" + serverDirectory);
         settings.forEach((key, value) -> command.add("-D" + key + "=" + value));
         command.addAll(List.of(arguments));
         return command;

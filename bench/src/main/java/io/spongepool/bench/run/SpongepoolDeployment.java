@@ -26,7 +26,7 @@ public final class SpongepoolDeployment implements Deployment {
     private static final long MACHINE_OVERHEAD_BYTES = 1L << 30;
 
     private final LocalCluster cluster;
-    private final Map<NodeSpec, MemoryCgroup> machineGroups = new HashMap<>();
+    private final Map<NodeSpec, MemoryCgroup> machineCgroups = new HashMap<>();
     private final Testbed testbed;
 
     SpongepoolDeployment(Testbed testbed) throws IOException {
@@ -37,7 +37,7 @@ public final class SpongepoolDeployment implements Deployment {
             int index = testbed.nodes.indexOf(node);
             createSettings(testbed, node).forEach((key, value) -> builder.setting(index, key, value));
             if (node.ownTaskBytes() > 0) {
-                createMachineGroup(node);
+                createMachineCgroup(node);
             }
             List<String> prefix = new ArrayList<>(getCgroupPrefix(node));
             testbed.getNetwork().ifPresent(network -> {
@@ -63,7 +63,7 @@ public final class SpongepoolDeployment implements Deployment {
 
     /** Returns a command that executes its arguments in the cgroup of {@code node}. */
     List<String> getCgroupPrefix(NodeSpec node) {
-        MemoryCgroup group = machineGroups.get(node);
+        MemoryCgroup group = machineCgroups.get(node);
         return group == null ? List.of() : group.getCommandPrefix();
     }
 
@@ -81,7 +81,7 @@ public final class SpongepoolDeployment implements Deployment {
         return cluster.getNodes().stream().map(LocalNode::getMemoryDirectory).toList();
     }
 
-    private void createMachineGroup(NodeSpec node) throws IOException {
+    private void createMachineCgroup(NodeSpec node) throws IOException {
         MemoryCgroup group = testbed.createMemoryCgroup("memory of a lender with its own task")
                 .orElse(null);
         if (group != null) {
@@ -91,7 +91,7 @@ public final class SpongepoolDeployment implements Deployment {
                             + MACHINE_OVERHEAD_BYTES)
                     * 8
                     / 7);
-            machineGroups.put(node, group);
+            machineCgroups.put(node, group);
         }
     }
 

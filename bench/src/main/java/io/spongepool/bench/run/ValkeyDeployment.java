@@ -26,7 +26,7 @@ final class ValkeyDeployment implements Deployment {
 
     ValkeyDeployment(Testbed testbed) throws IOException, InterruptedException {
         while (primaryPorts.size()
-                < NodeSpec.selectGroup(testbed.nodes, "lenders").size()) {
+                < NodeSpec.selectGroup(testbed.nodes, NodeSpec.LENDER_GROUP).size()) {
             String port = startServer(testbed, "Ready to accept connections");
             startServer(testbed, "sync: Finished with success", "--replicaof", "127.0.0.1", port);
             primaryPorts.add(port);

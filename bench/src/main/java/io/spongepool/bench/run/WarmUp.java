@@ -13,7 +13,7 @@ import java.util.concurrent.CountDownLatch;
 /** Untimed tasks that compile the servers' code. Only their errors and mismatches are recorded. */
 final class WarmUp {
     /** Lets the compile queues drain. */
-    private static final long SETTLE_MILLIS = 3000;
+    private static final long COMPILATION_WAIT_MILLIS = 3000;
 
     private WarmUp() {}
 
@@ -37,11 +37,11 @@ final class WarmUp {
         warmUpRecorder.tasks.stream()
                 .filter(task -> task.mismatches() > 0 || !task.error().isEmpty())
                 .forEach(recorder.tasks::add);
-        Thread.sleep(SETTLE_MILLIS);
+        Thread.sleep(COMPILATION_WAIT_MILLIS);
     }
 
     private static boolean isOwner(Scenario scenario, NodeSpec node) {
-        return node.group().equals("owners")
+        return node.group().equals(NodeSpec.OWNER_GROUP)
                 || scenario.tasks().stream().anyMatch(task -> task.nodeIndex() == node.index());
     }
 }

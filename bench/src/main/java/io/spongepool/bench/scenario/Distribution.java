@@ -4,7 +4,10 @@ import io.spongepool.node.config.Units;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
-/** A constant {@code A}, a uniform range {@code A..B}, or a harmonic series: {@code B/i}, or {@code A..B/i} from B down to A. */
+/**
+ * A constant {@code A}, a uniform range {@code A..B}, or a harmonic series: {@code B/i}, or {@code A..B/i} from B down
+ * to A.
+ */
 public record Distribution(long first, long last, boolean harmonic) {
     static Distribution parse(String text, ToLongFunction<String> parser) {
         boolean harmonic = text.endsWith("/i");

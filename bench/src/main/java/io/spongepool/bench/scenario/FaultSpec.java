@@ -37,14 +37,14 @@ public record FaultSpec(
         List<FaultSpec> faults = new ArrayList<>();
         for (String name : properties.listGroups("fault.")) {
             String prefix = "fault." + name + ".";
-            List<NodeSpec> candidates =
-                    properties.parse(prefix + "nodes", "lenders", group -> NodeSpec.selectGroup(nodes, group));
+            List<NodeSpec> candidates = properties.parseValue(
+                    prefix + "nodes", NodeSpec.LENDER_GROUP, group -> NodeSpec.selectGroup(nodes, group));
             faults.add(new FaultSpec(
-                    properties.parse(
+                    properties.parseValue(
                             prefix + "action",
                             "",
                             text -> ScenarioProperties.parseChoice(text, List.of(Action.values()))),
-                    properties.parse(
+                    properties.parseValue(
                             prefix + "at",
                             "written",
                             text -> text.equals("written")
@@ -53,9 +53,9 @@ public record FaultSpec(
                     candidates,
                     properties.getCount(prefix + "count", 1, 1, candidates.size()),
                     properties
-                            .parse(prefix + "duration", "0s", Units::parseDuration)
+                            .parseValue(prefix + "duration", "0s", Units::parseDuration)
                             .toMillis(),
-                    properties.parse(prefix + "min-lent", "0", Units::parseSize),
+                    properties.parseValue(prefix + "min-lent", "0", Units::parseSize),
                     properties.getFlag(prefix + "wait-for-repair", false)));
         }
         return faults;

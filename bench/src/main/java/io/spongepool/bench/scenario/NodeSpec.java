@@ -17,6 +17,12 @@ public record NodeSpec(
         long diskRate,
         long diskBytes,
         int diskJobReaderCount) {
+    /** The default group of tasks, and the group on which an engine job runs. */
+    public static final String OWNER_GROUP = "owners";
+
+    /** The default group of faults, and the group that determines the server count of HDFS and Valkey. */
+    public static final String LENDER_GROUP = "lenders";
+
     private static final long MAX_OWN_TASK_BYTES = 8L << 30;
 
     static List<NodeSpec> parseAll(ScenarioProperties properties) {
@@ -60,8 +66,8 @@ public record NodeSpec(
             String defaultValue,
             ToLongFunction<String> parser) {
         // Parsed separately, so that an error names the key that is in the file.
-        properties.parse("nodes." + key, defaultValue, text -> Distribution.parse(text, parser));
-        return properties.parse(
+        properties.parseValue("nodes." + key, defaultValue, text -> Distribution.parse(text, parser));
+        return properties.parseValue(
                 prefix + key,
                 properties.getText("nodes." + key, defaultValue),
                 text -> Distribution.parse(text, parser));

@@ -53,7 +53,7 @@ public record Scenario(
         Scenario scenario = new Scenario(
                 variant,
                 properties.getFlag("headline", true),
-                properties.parse(
+                properties.parseValue(
                         "stores",
                         "disk, spongepool",
                         text -> Stream.of(text.split(",", -1))
@@ -61,22 +61,22 @@ public record Scenario(
                                 .distinct()
                                 .toList()),
                 nodes,
-                properties.parse("rack.uplink-rate", "0", Units::parseRate),
+                properties.parseValue("rack.uplink-rate", "0", Units::parseRate),
                 new NodeSettings(properties.getSection("setting.")),
                 TaskSpec.parseAll(properties, nodes),
                 FaultSpec.parseAll(properties, nodes),
-                properties.parse("min-lent", "0", Units::parseSize),
-                properties.parse("warm-up", "15s", Units::parseDuration),
+                properties.parseValue("min-lent", "0", Units::parseSize),
+                properties.parseValue("warm-up", "15s", Units::parseDuration),
                 new Job(
                         properties.getText("job.prepare", ""),
                         properties.getText("job.command", ""),
-                        properties.parse("job.memory", "1 GiB", Units::parseSize)));
+                        properties.parseValue("job.memory", "1 GiB", Units::parseSize)));
         properties.rejectUnusedKeys();
         if (scenario.tasks.isEmpty() == scenario.job.command.isEmpty()) {
             throw new IllegalArgumentException("A scenario needs either tasks.NAME keys or job.command");
         }
         if (scenario.tasks.isEmpty()
-                && nodes.stream().noneMatch(node -> node.group().equals("owners"))) {
+                && nodes.stream().noneMatch(node -> node.group().equals(NodeSpec.OWNER_GROUP))) {
             throw new IllegalArgumentException("job.command needs a node group named owners");
         }
         // Refuses invalid settings before the baseline has run for minutes.

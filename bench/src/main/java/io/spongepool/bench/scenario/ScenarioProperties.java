@@ -80,7 +80,7 @@ public final class ScenarioProperties {
         return section;
     }
 
-    <T> T parse(String key, String defaultValue, Function<String, T> parser) {
+    <T> T parseValue(String key, String defaultValue, Function<String, T> parser) {
         usedKeys.add(key);
         String value = values.getOrDefault(key, defaultValue);
         try {
@@ -92,11 +92,11 @@ public final class ScenarioProperties {
     }
 
     String getText(String key, String defaultValue) {
-        return parse(key, defaultValue, Function.identity());
+        return parseValue(key, defaultValue, Function.identity());
     }
 
     int getCount(String key, int defaultValue, int min, int max) {
-        return parse(key, String.valueOf(defaultValue), text -> {
+        return parseValue(key, String.valueOf(defaultValue), text -> {
             if (!text.matches("[+-]?\\d+")) {
                 throw new IllegalArgumentException("expected an integer from " + min + " to " + max);
             }
@@ -105,15 +105,15 @@ public final class ScenarioProperties {
     }
 
     long getSize(String key, String defaultValue, long maxBytes) {
-        return parse(key, defaultValue, text -> (long) checkRange((double) Units.parseSize(text), 0, maxBytes));
+        return parseValue(key, defaultValue, text -> (long) checkRange((double) Units.parseSize(text), 0, maxBytes));
     }
 
     double getFraction(String key, double defaultValue) {
-        return parse(key, String.valueOf(defaultValue), text -> checkRange(Double.parseDouble(text), 0, 1));
+        return parseValue(key, String.valueOf(defaultValue), text -> checkRange(Double.parseDouble(text), 0, 1));
     }
 
     boolean getFlag(String key, boolean defaultValue) {
-        return parse(key, String.valueOf(defaultValue), text -> parseChoice(text, List.of(true, false)));
+        return parseValue(key, String.valueOf(defaultValue), text -> parseChoice(text, List.of(true, false)));
     }
 
     static <T> T parseChoice(String text, List<T> choices) {

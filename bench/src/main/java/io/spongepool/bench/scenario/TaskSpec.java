@@ -62,29 +62,29 @@ public record TaskSpec(
         List<TaskSpec> tasks = new ArrayList<>();
         for (String group : properties.listGroups("tasks.")) {
             String prefix = "tasks." + group + ".";
-            List<NodeSpec> owners =
-                    properties.parse(prefix + "nodes", "owners", name -> NodeSpec.selectGroup(nodes, name));
+            List<NodeSpec> owners = properties.parseValue(
+                    prefix + "nodes", NodeSpec.OWNER_GROUP, name -> NodeSpec.selectGroup(nodes, name));
             int count = properties.getCount(prefix + "count", owners.size(), 1, 10_000);
             for (int index = 0; index < count; index++) {
                 tasks.add(new TaskSpec(
                         group + "-" + index,
                         owners.get(index % owners.size()).index(),
-                        properties.parse(
+                        properties.parseValue(
                                 prefix + "pattern",
                                 "merge",
                                 text -> ScenarioProperties.parseChoice(text, List.of(Pattern.values()))),
                         properties
-                                .parse(prefix + "size", "1 GiB", Distribution::parsePositiveSize)
+                                .parseValue(prefix + "size", "1 GiB", Distribution::parsePositiveSize)
                                 .getValue(index, count),
-                        properties.parse(prefix + "run-size", "256 MiB", Distribution::parsePositiveSize),
-                        properties.parse(prefix + "append-size", "64 KiB", TaskSpec::parseCallSize),
-                        properties.parse(prefix + "read-size", "64 KiB", TaskSpec::parseCallSize),
+                        properties.parseValue(prefix + "run-size", "256 MiB", Distribution::parsePositiveSize),
+                        properties.parseValue(prefix + "append-size", "64 KiB", TaskSpec::parseCallSize),
+                        properties.parseValue(prefix + "read-size", "64 KiB", TaskSpec::parseCallSize),
                         properties.getCount(prefix + "fan-in", 5000, 2, 1_000_000),
                         properties.getCount(prefix + "scans", 1, 0, 1000),
                         properties.getFraction(prefix + "read-fraction", 1),
-                        properties.parse(prefix + "compute-rate", "0", Units::parseRate),
+                        properties.parseValue(prefix + "compute-rate", "0", Units::parseRate),
                         properties
-                                .parse(
+                                .parseValue(
                                         prefix + "start",
                                         "0s",
                                         text -> Distribution.parse(
@@ -93,7 +93,7 @@ public record TaskSpec(
                                                         .toMillis()))
                                 .getValue(index, count),
                         properties
-                                .parse(prefix + "repeat-for", "0s", Units::parseDuration)
+                                .parseValue(prefix + "repeat-for", "0s", Units::parseDuration)
                                 .toMillis(),
                         properties.getFraction(prefix + "kill-fraction", 0),
                         properties.getFlag(prefix + "wait-for-faults", false)));

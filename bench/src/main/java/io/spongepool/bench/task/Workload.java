@@ -54,7 +54,7 @@ final class Workload {
     private long mismatches;
     private long blockedNanos;
     private long writeNanos;
-    private double computeDebtNanos;
+    private double pendingComputeNanos;
 
     Workload(TaskSpec task) {
         this.task = task;
@@ -71,7 +71,7 @@ final class Workload {
             openNanos = recordCall(startNanos);
             killed = !spillRuns(store, checkpoints);
             if (!killed) {
-                close(store);
+                closeResource(store);
             }
         } catch (IOException | RuntimeException e) {
             error = e.toString();
@@ -166,7 +166,7 @@ final class Workload {
         }
     }
 
-    /** Keeps the store under load, and then verifies every byte. The baseline has no faults, so this is not spill time. */
+    /** Reads during the faults, then verifies every byte. The baseline has no faults, so this is not spill time. */
     private void readUntilFaultsEnd(SpillStore store, List<Run> runs, Checkpoints checkpoints) throws IOException {
         if (!checkpoints.hasPendingFaults()) {
             return;
@@ -193,7 +193,7 @@ final class Workload {
             if (listener.onRead(reader.readNext()) && reader.getProgress() < fraction) {
                 readers.add(reader);
             } else {
-                close(reader.input);
+                closeResource(reader.input);
             }
         }
     }
@@ -206,7 +206,7 @@ final class Workload {
         }
     }
 
-    private long close(Closeable resource) throws IOException {
+    private long closeResource(Closeable resource) throws IOException {
         long startNanos = System.nanoTime();
         resource.close();
         return recordCall(startNanos);
@@ -221,11 +221,11 @@ final class Workload {
 
     /** Sleeps, so that many simulated machines do not compete for this one's cores. */
     private void simulateCompute(int bytes) {
-        computeDebtNanos += task.computeRate() == 0 ? 0 : 1e9 * bytes / task.computeRate();
-        if (computeDebtNanos > 1e6) {
+        pendingComputeNanos += task.computeRate() == 0 ? 0 : 1e9 * bytes / task.computeRate();
+        if (pendingComputeNanos > 1e6) {
             long startNanos = System.nanoTime();
-            LockSupport.parkNanos((long) computeDebtNanos);
-            computeDebtNanos -= (double) (System.nanoTime() - startNanos);
+            LockSupport.parkNanos((long) pendingComputeNanos);
+            pendingComputeNanos -= (double) (System.nanoTime() - startNanos);
         }
     }
 
@@ -258,7 +258,7 @@ final class Workload {
                 simulateCompute(length);
             }
             if (offset == run.length()) {
-                writeNanos += close(output);
+                writeNanos += closeResource(output);
             }
             return offset < run.length();
         }

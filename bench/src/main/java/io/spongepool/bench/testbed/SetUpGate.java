@@ -2,7 +2,7 @@ package io.spongepool.bench.testbed;
 
 import java.io.InterruptedIOException;
 
-/** Orders set-up steps before the final cleanup, which would miss a resource that is still being created. Thread-safe. */
+/** Orders set-up steps before the final cleanup, which would miss a resource still being created. Thread-safe. */
 final class SetUpGate {
     private int activeStepCount;
     private boolean closed;

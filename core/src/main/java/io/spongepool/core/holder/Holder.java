@@ -20,7 +20,7 @@ public final class Holder {
     private final LeaseTable leases;
     private final Reclaimer reclaimer;
     private final Admission admission;
-    private final DiskScrubber scrubber;
+    private final DiskScrubber diskScrubber;
     private final PeriodicScrubber periodicScrubber;
     private final ByteSemaphore diskReadBuffers;
 
@@ -30,7 +30,7 @@ public final class Holder {
         this.leases = new LeaseTable(context, store);
         this.reclaimer = new Reclaimer(context, capacity, store, leases);
         this.admission = new Admission(context, capacity, store, leases, reclaimer);
-        this.scrubber = new DiskScrubber(context, store, leases);
+        this.diskScrubber = new DiskScrubber(context, store, leases);
         this.periodicScrubber = new PeriodicScrubber(context, capacity, store, leases);
         this.diskReadBuffers = new ByteSemaphore("disk read buffers", context.settings.getInboundBufferBytes() / 2);
     }
@@ -69,7 +69,7 @@ public final class Holder {
         leases.expireLeases();
         admission.onTick();
         reclaimer.onTick();
-        scrubber.onTick();
+        diskScrubber.onTick();
         periodicScrubber.onTick();
     }
 

@@ -14,12 +14,15 @@ import org.apache.hadoop.mapreduce.Partitioner;
 public final class SaleKey implements WritableComparable<SaleKey> {
     static final int BYTES = 16;
 
+    private static final int PRICE_OFFSET = 4;
+    private static final int SALE_ID_OFFSET = 8;
+
     private final byte[] bytes = new byte[BYTES];
     private final ByteBuffer fields = ByteBuffer.wrap(bytes);
 
     /** No argument is negative, so byte order equals numeric order. */
     void setFields(int sellerId, int priceCents, long saleId) {
-        fields.putInt(0, sellerId).putInt(4, priceCents).putLong(8, saleId);
+        fields.putInt(0, sellerId).putInt(PRICE_OFFSET, priceCents).putLong(SALE_ID_OFFSET, saleId);
     }
 
     int getSellerId() {
@@ -27,7 +30,7 @@ public final class SaleKey implements WritableComparable<SaleKey> {
     }
 
     int getPriceCents() {
-        return fields.getInt(4);
+        return fields.getInt(PRICE_OFFSET);
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries out the administrative requests that arrive on the Unix socket. */
+/** Executes the administrative requests that arrive on the Unix socket. */
 public final class NodeAdminHandler implements AdminHandler {
     /** A {@link StatusReport} of the cluster. */
     public static final String CLUSTER_VIEW = "";
@@ -68,6 +68,7 @@ public final class NodeAdminHandler implements AdminHandler {
 
     @Override
     public CompletableFuture<?> reserveMemory(String containerId, long bytes) {
+        // Runs in the caller; the future carries any exception.
         return CompletableFuture.runAsync(() -> poolLimit.reserveMemory(containerId, bytes), Runnable::run);
     }
 

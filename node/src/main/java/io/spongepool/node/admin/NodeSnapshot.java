@@ -3,6 +3,7 @@ package io.spongepool.node.admin;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.NodeStatus;
+import io.spongepool.node.config.Settings;
 import io.spongepool.node.peer.PeerMetric;
 import io.spongepool.protocol.Tier;
 import java.nio.file.Path;
@@ -74,8 +75,8 @@ public record NodeSnapshot(
                     + " stripes are degraded and would not survive another failure");
         }
         if (status.get(Metric.TRACKER_SILENCE_SECONDS) > MAX_TRACKER_SILENCE_SECONDS) {
-            warnings.add("No tracker has answered for " + status.get(Metric.TRACKER_SILENCE_SECONDS)
-                    + " s; check cluster.seeds and the log");
+            warnings.add("No tracker has answered for " + status.get(Metric.TRACKER_SILENCE_SECONDS) + " s; check "
+                    + Settings.CLUSTER_SEEDS + " and the log");
         }
         if (status.summary().state() == HolderState.RECLAIMING
                 && status.get(Metric.RECLAIM_ELAPSED_SECONDS) > MAX_RECLAIM_SECONDS) {

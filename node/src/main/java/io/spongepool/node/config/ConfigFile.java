@@ -75,14 +75,14 @@ public final class ConfigFile {
     private static String suggestKey(String key) {
         return Settings.listAll().stream()
                 .map(Setting::key)
-                .filter(candidate -> getSimilarity(key, candidate) >= MIN_SUGGESTION_SIMILARITY)
-                .max(Comparator.comparingDouble(candidate -> getSimilarity(key, candidate)))
+                .filter(candidate -> computeSimilarity(key, candidate) >= MIN_SUGGESTION_SIMILARITY)
+                .max(Comparator.comparingDouble(candidate -> computeSimilarity(key, candidate)))
                 .map(candidate -> "; did you mean " + candidate + "?")
                 .orElse("");
     }
 
     /** Returns the Dice coefficient of the two keys' bigrams. */
-    private static double getSimilarity(String left, String right) {
+    private static double computeSimilarity(String left, String right) {
         Set<String> leftBigrams = listBigrams(left.toLowerCase(Locale.ROOT));
         Set<String> rightBigrams = listBigrams(right);
         return 2.0

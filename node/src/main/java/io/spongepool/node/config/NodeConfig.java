@@ -24,6 +24,8 @@ public final class NodeConfig implements CoreSettings {
     /** Below this pool size, the automatic staging and buffer sizes shrink in proportion. */
     static final long SMALL_POOL_BYTES = 256L << 20;
 
+    private static final double MIN_BUFFER_SCALE = 0.25;
+
     /** The JDK's limit for a Unix socket address. */
     private static final int MAX_SOCKET_PATH_BYTES = 106;
 
@@ -76,7 +78,7 @@ public final class NodeConfig implements CoreSettings {
 
         String host = find(Settings.NODE_HOST).orElse(HostProbe.readHostName());
         InetAddress address = resolveOwnAddress(host);
-        check(
+        checkSetting(
                 !address.isAnyLocalAddress(),
                 Settings.NODE_HOST,
                 "other nodes cannot connect to " + host + "; set " + Settings.NETWORK_BIND
@@ -219,9 +221,10 @@ public final class NodeConfig implements CoreSettings {
     }
 
     private long resolveBufferSize(Setting<Long> setting, long defaultBytes, long minBytes) throws ConfigException {
-        double scale = Math.max(0.25, Math.min(1, (double) getLimit(Settings.MEMORY_SIZE) / SMALL_POOL_BYTES));
+        double scale =
+                Math.max(MIN_BUFFER_SCALE, Math.min(1, (double) getLimit(Settings.MEMORY_SIZE) / SMALL_POOL_BYTES));
         long bytes = find(setting).orElse(Math.max(minBytes, (long) (defaultBytes * scale)));
-        check(
+        checkSetting(
                 bytes >= minBytes,
                 setting,
                 "must be at least " + Units.formatSize(minBytes) + " when " + Settings.CHUNK_SIZE + " is "
@@ -232,7 +235,10 @@ public final class NodeConfig implements CoreSettings {
     private String resolveRack(InetAddress address) throws ConfigException {
         Optional<String> rack = find(Settings.RACK_ID);
         Optional<Path> script = find(Settings.RACK_SCRIPT);
-        check(rack.isEmpty() || script.isEmpty(), Settings.RACK_ID, "cannot be combined with " + Settings.RACK_SCRIPT);
+        checkSetting(
+                rack.isEmpty() || script.isEmpty(),
+                Settings.RACK_ID,
+                "cannot be combined with " + Settings.RACK_SCRIPT);
         return script.isPresent() ? HostProbe.runTopologyScript(script.get(), address) : rack.orElse("/default-rack");
     }
 
@@ -257,24 +263,24 @@ public final class NodeConfig implements CoreSettings {
     }
 
     private void checkConsistency() throws ConfigException {
-        check(Integer.bitCount(chunkBytes) == 1, Settings.CHUNK_SIZE, chunkBytes + " is not a power of two");
-        check(
+        checkSetting(Integer.bitCount(chunkBytes) == 1, Settings.CHUNK_SIZE, chunkBytes + " is not a power of two");
+        checkSetting(
                 !get(Settings.HTTP_PORT).equals(get(Settings.NODE_PORT)),
                 Settings.HTTP_PORT,
                 "must differ from " + Settings.NODE_PORT);
         Path socket = get(Settings.NODE_SOCKET);
-        check(
+        checkSetting(
                 socket.toString().getBytes(StandardCharsets.UTF_8).length <= MAX_SOCKET_PATH_BYTES,
                 Settings.NODE_SOCKET,
                 socket + " is longer than the " + MAX_SOCKET_PATH_BYTES + " bytes that a Unix socket path may have");
         Path memoryDirectory = get(Settings.MEMORY_DIRECTORY);
-        check(
+        checkSetting(
                 !get(Settings.DISK_DIRECTORIES).contains(memoryDirectory),
                 Settings.DISK_DIRECTORIES,
                 memoryDirectory + " is also " + Settings.MEMORY_DIRECTORY);
     }
 
-    private void check(boolean condition, Setting<?> setting, String message) throws ConfigException {
+    private void checkSetting(boolean condition, Setting<?> setting, String message) throws ConfigException {
         if (!condition) {
             throw new ConfigException(file + ": " + setting + ": " + message);
         }

@@ -29,186 +29,186 @@ public final class Settings {
     private static final Function<String, String> HOST = Parsers::parseHost;
     private static final Function<String, String> NAME = Parsers::parseName;
 
-    public static final Setting<List<String>> CLUSTER_SEEDS = define(
+    public static final Setting<List<String>> CLUSTER_SEEDS = defineSetting(
             "cluster.seeds",
             NONE,
             createListParser(Parsers::parseAddress, 16),
             "The nodes that act as trackers: up to 16 of `host` or `host:port`, separated by commas. List about three, in different racks. Without seeds the node works alone.");
-    public static final Setting<Duration> CLUSTER_REPORT_INTERVAL = define(
+    public static final Setting<Duration> CLUSTER_REPORT_INTERVAL = defineSetting(
             "cluster.report-interval",
             formatDuration(CORE_DEFAULTS.getReportInterval()),
             DURATION,
             "The interval between capacity reports to the trackers.");
-    public static final Setting<String> NODE_HOST = define(
+    public static final Setting<String> NODE_HOST = defineSetting(
             "node.host",
             AUTO,
             HOST,
             "The name or address at which other nodes reach this one. `auto` is the machine's host name.");
-    public static final Setting<Integer> NODE_PORT = define(
+    public static final Setting<Integer> NODE_PORT = defineSetting(
             "node.port",
             "7420",
             createIntegerParser(1, Parsers.MAX_PORT),
             "The TCP port for other nodes, and the port of seeds that are listed without one.");
     public static final Setting<Path> NODE_SOCKET =
-            define("node.socket", "/run/spongepool/node.sock", PATH, "The Unix socket for tasks and commands.");
+            defineSetting("node.socket", "/run/spongepool/node.sock", PATH, "The Unix socket for tasks and commands.");
     public static final Setting<Path> NODE_PID_FILE =
-            define("node.pid-file", NONE, PATH, "A file that holds the process id while the node runs.");
-    public static final Setting<List<String>> ADMIN_USERS = define(
+            defineSetting("node.pid-file", NONE, PATH, "A file that holds the process id while the node runs.");
+    public static final Setting<List<String>> ADMIN_USERS = defineSetting(
             "admin.users",
             NONE,
             createListParser(NAME, 16),
             "Unix users, by name or number, who may reclaim, drain and end a container's sessions besides root and the node's user. The YARN service needs the NodeManager's user here.");
-    public static final Setting<String> MACHINE_ID = define(
+    public static final Setting<String> MACHINE_ID = defineSetting(
             "machine.id",
             AUTO,
             NAME,
             "The failure domain: no two chunks of a stripe go to nodes with the same id. `auto` is `node.host`. Nodes in containers or virtual machines on one physical machine must share an id.");
-    public static final Setting<String> RACK_ID = define(
+    public static final Setting<String> RACK_ID = defineSetting(
             "rack.id",
             AUTO,
             NAME,
             "This node's rack; holders in the same rack are preferred. `auto` is the output of `rack.script`, or `/default-rack` without one.");
-    public static final Setting<Path> RACK_SCRIPT = define(
+    public static final Setting<Path> RACK_SCRIPT = defineSetting(
             "rack.script",
             NONE,
             PATH,
             "A Hadoop topology script (`net.topology.script.file.name`). It runs once at start-up, with the IP address of `node.host` as its argument.");
-    public static final Setting<Path> MEMORY_DIRECTORY = define(
+    public static final Setting<Path> MEMORY_DIRECTORY = defineSetting(
             "memory.directory",
             "/dev/shm/spongepool",
             PATH,
             "A directory on tmpfs for staging, the local memory tier and the metadata log. It must survive a restart of the node.");
-    public static final Setting<Long> MEMORY_SIZE = define(
+    public static final Setting<Long> MEMORY_SIZE = defineSetting(
             "memory.size",
             AUTO,
             SIZE,
             "The cap on the pool, which holds local and lent chunks. The pool also follows the available memory of the machine and the cgroup; with `auto` that is its only limit.");
-    public static final Setting<Long> MEMORY_HEADROOM = define(
+    public static final Setting<Long> MEMORY_HEADROOM = defineSetting(
             "memory.headroom",
             AUTO,
             SIZE,
             "The memory that the pool leaves available, so that other processes can grow while a reclaim runs. `auto` is an eighth of the machine's or the cgroup's memory, and at most 16 GiB.");
-    public static final Setting<Long> STAGING_SIZE = define(
+    public static final Setting<Long> STAGING_SIZE = defineSetting(
             "staging.size",
             AUTO,
             BUFFER_SIZE,
             "The tmpfs space for acknowledged bytes that wait for placement."
                     + describeAutomaticSize(CORE_DEFAULTS.getStagingBytes()));
-    public static final Setting<Long> READ_BUFFER_SIZE = define(
+    public static final Setting<Long> READ_BUFFER_SIZE = defineSetting(
             "read-buffer.size",
             AUTO,
             BUFFER_SIZE,
             "The memory for fetched and prefetched bytes." + describeAutomaticSize(CORE_DEFAULTS.getReadBufferBytes()));
-    public static final Setting<Long> INBOUND_BUFFER_SIZE = define(
+    public static final Setting<Long> INBOUND_BUFFER_SIZE = defineSetting(
             "inbound-buffer.size",
             AUTO,
             BUFFER_SIZE,
             "The memory for other nodes' chunks that are received and not yet stored."
                     + describeAutomaticSize(CORE_DEFAULTS.getInboundBufferBytes()));
-    public static final Setting<List<Path>> DISK_DIRECTORIES = define(
+    public static final Setting<List<Path>> DISK_DIRECTORIES = defineSetting(
             "disk.directories",
             "/var/lib/spongepool",
             createListParser(PATH, 64),
             "Up to 64 directories for the disk tiers, one for each disk, separated by commas. Leave the value empty on a node without disks.");
-    public static final Setting<Long> DISK_SIZE = define(
+    public static final Setting<Long> DISK_SIZE = defineSetting(
             "disk.size",
             AUTO,
             SIZE,
             "The cap on all disk directories together. With `auto`, only their free space limits them.");
-    public static final Setting<Long> DISK_RESERVE =
-            define("disk.reserve", "1 GiB", SIZE, "The space left free on each file system for its other users.");
-    public static final Setting<Long> DISK_WRITE_RATE = define(
+    public static final Setting<Long> DISK_RESERVE = defineSetting(
+            "disk.reserve", "1 GiB", SIZE, "The space left free on each file system for its other users.");
+    public static final Setting<Long> DISK_WRITE_RATE = defineSetting(
             "disk.write-rate",
             AUTO,
             RATE,
             "The write rate that all disks together sustain beside other jobs. `auto` measures it.");
-    public static final Setting<Duration> DISK_BACKING_TIME = define(
+    public static final Setting<Duration> DISK_BACKING_TIME = defineSetting(
             "disk.backing-time",
             formatDuration(CORE_DEFAULTS.getBackingTime()),
             DURATION,
             "The node's disks back at most the memory that they can write in this time. A higher value lends more and lengthens a reclaim.");
-    public static final Setting<Long> CHUNK_SIZE = define(
+    public static final Setting<Long> CHUNK_SIZE = defineSetting(
             "chunk.size",
             Units.formatSize(CORE_DEFAULTS.getChunkBytes()),
             createSizeParser(CoreSettings.MIN_CHUNK_BYTES, CoreSettings.MAX_CHUNK_BYTES),
             "The largest chunk: a power of two from 4 KiB to 4 MiB.");
-    public static final Setting<Integer> STRIPE_WIDTH = define(
+    public static final Setting<Integer> STRIPE_WIDTH = defineSetting(
             "stripe.width",
             String.valueOf(CORE_DEFAULTS.getStripeWidth()),
             createIntegerParser(1, CoreSettings.MAX_STRIPE_WIDTH),
             "The most data chunks that share a parity chunk, from 1 (a mirror) to 16.");
-    public static final Setting<Integer> PLACEMENT_WORKING_SET = define(
+    public static final Setting<Integer> PLACEMENT_WORKING_SET = defineSetting(
             "placement.working-set",
             String.valueOf(CORE_DEFAULTS.getWorkingSetSize()),
             createIntegerParser(2, 256),
             "The number of holders among which this node places new chunks, from 2 to 256.");
-    public static final Setting<Boolean> PLACEMENT_STRICT_TIER_ORDER = define(
+    public static final Setting<Boolean> PLACEMENT_STRICT_TIER_ORDER = defineSetting(
             "placement.strict-tier-order",
             String.valueOf(CORE_DEFAULTS.isTierOrderStrict()),
             BOOLEAN,
             "Use a tier only when all nearer tiers are full. This keeps spills off the disks for longer, but forgoes their bandwidth when the link is saturated. Turn it on where disk writes must be minimal.");
-    public static final Setting<Duration> LEASE_DURATION = define(
+    public static final Setting<Duration> LEASE_DURATION = defineSetting(
             "lease.duration",
             formatDuration(CORE_DEFAULTS.getLeaseDuration()),
             createDurationParser(Duration.ofSeconds(1)),
             "How long holders keep this node's chunks while it is down or cut off. A higher value tolerates longer outages and delays the cleanup after a dead machine.");
-    public static final Setting<Duration> REPAIR_DELAY = define(
+    public static final Setting<Duration> REPAIR_DELAY = defineSetting(
             "repair.delay",
             formatDuration(CORE_DEFAULTS.getRepairDelay()),
             DURATION,
             "How long a holder is unreachable before its chunks are rebuilt elsewhere.");
-    public static final Setting<Duration> SESSION_DETACHED_TIMEOUT = define(
+    public static final Setting<Duration> SESSION_DETACHED_TIMEOUT = defineSetting(
             "session.detached-timeout",
             formatDuration(CORE_DEFAULTS.getDetachedSessionTimeout()),
             DURATION,
             "How long a session outlives its connection if the node cannot see the task's process.");
-    public static final Setting<Long> QUOTA_SESSION_MEMORY = define(
+    public static final Setting<Long> QUOTA_SESSION_MEMORY = defineSetting(
             "quota.session-memory",
             NONE,
             SIZE,
             "The local and remote memory that one session may occupy. The rest goes to disk; a quota never refuses a write.");
-    public static final Setting<Long> QUOTA_USER_MEMORY =
-            define("quota.user-memory", NONE, SIZE, "The same limit for all sessions of one Unix user on this node.");
-    public static final Setting<String> NETWORK_BIND = define(
+    public static final Setting<Long> QUOTA_USER_MEMORY = defineSetting(
+            "quota.user-memory", NONE, SIZE, "The same limit for all sessions of one Unix user on this node.");
+    public static final Setting<String> NETWORK_BIND = defineSetting(
             "network.bind",
             AUTO,
             HOST,
             "The local address of `node.port`. `auto` is `node.host` if that is set, and all addresses otherwise.");
-    public static final Setting<Integer> NETWORK_THREADS = define(
+    public static final Setting<Integer> NETWORK_THREADS = defineSetting(
             "network.threads",
             AUTO,
             createIntegerParser(1, 64),
             "The threads for traffic between nodes, from 1 to 64. `auto` scales with the core count.");
-    public static final Setting<Long> NETWORK_LINK_RATE = define(
+    public static final Setting<Long> NETWORK_LINK_RATE = defineSetting(
             "network.link-rate",
             AUTO,
             RATE,
             "The link's rate, which sizes windows and repair traffic. `auto` is the speed that sysfs reports for the interface of `node.host`, or 10 Gbit/s if it reports none.");
-    public static final Setting<Long> NETWORK_SEND_RATE = define(
+    public static final Setting<Long> NETWORK_SEND_RATE = defineSetting(
             "network.send-rate",
             NONE,
             RATE,
             "The cap on traffic to other nodes, to leave the link to shuffle and HDFS.");
     public static final Setting<Long> NETWORK_RECEIVE_RATE =
-            define("network.receive-rate", NONE, RATE, "The cap on traffic from other nodes.");
-    public static final Setting<Boolean> NETWORK_COMPRESSION = define(
+            defineSetting("network.receive-rate", NONE, RATE, "The cap on traffic from other nodes.");
+    public static final Setting<Boolean> NETWORK_COMPRESSION = defineSetting(
             "network.compression", "true", BOOLEAN, "Compress chunks in transit with LZ4 while that saves time.");
-    public static final Setting<Boolean> TLS_ENABLED = define(
+    public static final Setting<Boolean> TLS_ENABLED = defineSetting(
             "tls.enabled",
             "true",
             BOOLEAN,
             "Use mutual TLS between nodes. Without it, anyone who reaches `node.port` can read and delete spilled data. All nodes must agree.");
-    public static final Setting<Path> TLS_DIRECTORY = define(
+    public static final Setting<Path> TLS_DIRECTORY = defineSetting(
             "tls.directory",
             AUTO,
             PATH,
             "The credentials that `spongepool init` generated. `auto` is the directory `tls` beside the configuration file.");
-    public static final Setting<String> HTTP_BIND = define(
+    public static final Setting<String> HTTP_BIND = defineSetting(
             "http.bind",
             "127.0.0.1",
             HOST,
             "The local address of the read-only HTTP server. It has no authentication and shows task names.");
-    public static final Setting<Integer> HTTP_PORT = define(
+    public static final Setting<Integer> HTTP_PORT = defineSetting(
             "http.port",
             "7421",
             createIntegerParser(0, Parsers.MAX_PORT),
@@ -220,7 +220,7 @@ public final class Settings {
         return List.copyOf(ALL);
     }
 
-    private static <T> Setting<T> define(
+    private static <T> Setting<T> defineSetting(
             String key, String defaultText, Function<String, T> parser, String description) {
         Setting<T> setting = new Setting<>(key, defaultText, parser, description);
         ALL.add(setting);

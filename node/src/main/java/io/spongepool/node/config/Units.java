@@ -19,9 +19,9 @@ public final class Units {
 
     private Units() {}
 
-    /** Returns a byte count. All prefixes are binary, as in Hadoop and the JVM: {@code 4g}, {@code 4 GB}, {@code 4 GiB}. */
+    /** Returns a byte count. As in Hadoop and the JVM, {@code 4g} and {@code 4 GB} both mean {@code 4 GiB}. */
     public static long parseSize(String text) {
-        return applyPrefix(match(SIZE, text, "a size such as 512 MiB or 4g"), 1024);
+        return applyPrefix(matchQuantity(SIZE, text, "a size such as 512 MiB or 4g"), 1024);
     }
 
     /** Returns bytes per second. Prefixes of bytes are binary and prefixes of bits are decimal. */
@@ -29,13 +29,13 @@ public final class Units {
         Matcher bitRate = BIT_RATE.matcher(text);
         return bitRate.matches()
                 ? applyPrefix(bitRate, 1000) / Byte.SIZE
-                : applyPrefix(match(BYTE_RATE, text, "a rate such as 150 MiB/s or 10 Gbit/s"), 1024);
+                : applyPrefix(matchQuantity(BYTE_RATE, text, "a rate such as 150 MiB/s or 10 Gbit/s"), 1024);
     }
 
     /** Returns a duration. The unit is required, because a bare number could mean seconds or milliseconds. */
     public static Duration parseDuration(String text) {
         String expected = "a duration such as 500 ms, 45 s, 2 min or 1 h";
-        Matcher matcher = match(DURATION, text, expected);
+        Matcher matcher = matchQuantity(DURATION, text, expected);
         Duration unit = switch (matcher.group(2).toLowerCase(Locale.ROOT)) {
             case "ms", "millisecond", "milliseconds" -> Duration.ofMillis(1);
             case "s", "sec", "secs", "second", "seconds" -> Duration.ofSeconds(1);
@@ -43,7 +43,7 @@ public final class Units {
             case "h", "hour", "hours" -> Duration.ofHours(1);
             default -> throw createSyntaxError(text, expected);
         };
-        return Duration.ofNanos(multiply(matcher, BigDecimal.valueOf(unit.toNanos())));
+        return Duration.ofNanos(scaleNumber(matcher, BigDecimal.valueOf(unit.toNanos())));
     }
 
     /** Formats a byte count with at most one decimal, such as {@code 1.5 GiB}. */
@@ -66,7 +66,7 @@ public final class Units {
         return Pattern.compile(NUMBER + unit + "\\h*", Pattern.CASE_INSENSITIVE);
     }
 
-    private static Matcher match(Pattern pattern, String text, String expected) {
+    private static Matcher matchQuantity(Pattern pattern, String text, String expected) {
         Matcher matcher = pattern.matcher(text);
         if (!matcher.matches()) {
             throw createSyntaxError(text, expected);
@@ -77,10 +77,10 @@ public final class Units {
     private static long applyPrefix(Matcher matcher, int base) {
         String prefix = matcher.group(2);
         int exponent = prefix == null ? 0 : PREFIXES.indexOf(prefix.toLowerCase(Locale.ROOT)) + 1;
-        return multiply(matcher, BigDecimal.valueOf(base).pow(exponent));
+        return scaleNumber(matcher, BigDecimal.valueOf(base).pow(exponent));
     }
 
-    private static long multiply(Matcher matcher, BigDecimal factor) {
+    private static long scaleNumber(Matcher matcher, BigDecimal factor) {
         BigDecimal product = new BigDecimal(matcher.group(1)).multiply(factor);
         if (product.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) > 0) {
             throw new IllegalArgumentException("'" + matcher.group() + "' is too large");

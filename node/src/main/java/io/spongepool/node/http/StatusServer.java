@@ -1,5 +1,6 @@
 package io.spongepool.node.http;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -86,11 +87,12 @@ public final class StatusServer implements AutoCloseable {
             Response response = method.equals("GET") || method.equals("HEAD")
                     ? createResponse(exchange.getRequestURI().getPath())
                     : Response.ofText(HttpURLConnection.HTTP_BAD_METHOD, "This server is read-only");
-            exchange.getResponseHeaders().set("Allow", "GET, HEAD");
-            exchange.getResponseHeaders().set("Content-Type", response.contentType());
-            exchange.getResponseHeaders().set("Cache-Control", "no-store");
-            exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'");
-            exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+            Headers headers = exchange.getResponseHeaders();
+            headers.set("Allow", "GET, HEAD");
+            headers.set("Content-Type", response.contentType());
+            headers.set("Cache-Control", "no-store");
+            headers.set("Content-Security-Policy", "default-src 'self'");
+            headers.set("X-Content-Type-Options", "nosniff");
             if (method.equals("HEAD")) {
                 exchange.sendResponseHeaders(response.statusCode(), -1);
             } else {

@@ -36,6 +36,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private static final int PLACEMENT_RECORD_BYTES = 64;
 
     private static final int MIN_INTERVAL_BYTES = 128 << 10;
+    private static final int INITIAL_CAPACITY_BYTES = 2 * MIN_INTERVAL_BYTES + BASE_MARGIN_BYTES;
     private static final int PREFERRED_INTERVAL_BYTES = 4 << 20;
     private static final long GROWTH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -84,7 +85,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
             }
             files.get(0).markSuperseded(active.getGeneration());
             for (LogFile file : files) {
-                file.ensureCapacity(2 * MIN_INTERVAL_BYTES + BASE_MARGIN_BYTES);
+                file.ensureCapacity(INITIAL_CAPACITY_BYTES);
             }
             return new MappedMetadataLog(active, files.get(0), stagingBytes);
         } catch (IOException e) {

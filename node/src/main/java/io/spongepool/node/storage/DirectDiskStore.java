@@ -88,6 +88,7 @@ public final class DirectDiskStore implements DiskStore, AutoCloseable {
         pins.pinSlot(address);
         volume.readers.execute(() -> {
             if (!operation.isPending()) {
+                // The read timed out in the queue, and its callback has the failure.
                 pins.unpinSlot(address);
                 operation.complete();
                 return;

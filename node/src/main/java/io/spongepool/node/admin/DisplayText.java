@@ -8,10 +8,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Prepares text for logs and terminals. */
-public final class Text {
+public final class DisplayText {
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
-    private Text() {}
+    private DisplayText() {}
 
     /** Returns the message, with the cause added where the JDK's message is only a path. */
     public static String describeError(Exception error) {

@@ -1,0 +1,43 @@
+package io.spongepool.node;
+
+import io.spongepool.node.config.ConfigException;
+import io.spongepool.node.config.NodeConfig;
+import io.spongepool.node.config.Settings;
+import io.spongepool.node.local.LocalSettings;
+import io.spongepool.node.memory.PoolSettings;
+import io.spongepool.node.peer.PeerSettings;
+import io.spongepool.node.storage.DiskSettings;
+
+/** Converts the configuration to the settings records of the node's components. */
+final class ComponentSettings {
+    private ComponentSettings() {}
+
+    static LocalSettings createLocalSettings(NodeConfig config) {
+        return new LocalSettings(
+                config.get(Settings.NODE_SOCKET), config.get(Settings.MEMORY_DIRECTORY), config.getAdminUserIds());
+    }
+
+    static PeerSettings createPeerSettings(NodeConfig config) throws ConfigException {
+        return new PeerSettings(
+                config.resolvePeerAddress(),
+                config.find(Settings.NETWORK_THREADS).orElse(0),
+                config.find(Settings.NETWORK_SEND_RATE).orElse(0L),
+                config.find(Settings.NETWORK_RECEIVE_RATE).orElse(0L),
+                config.get(Settings.NETWORK_COMPRESSION));
+    }
+
+    static DiskSettings createDiskSettings(NodeConfig config) {
+        return new DiskSettings(
+                config.get(Settings.DISK_DIRECTORIES),
+                config.getLimit(Settings.DISK_SIZE),
+                config.get(Settings.DISK_RESERVE),
+                config.find(Settings.DISK_WRITE_RATE).orElse(0L));
+    }
+
+    static PoolSettings createPoolSettings(NodeConfig config) {
+        return new PoolSettings(
+                config.getLimit(Settings.MEMORY_SIZE),
+                config.find(Settings.MEMORY_HEADROOM).orElse(PoolSettings.AUTOMATIC_HEADROOM),
+                config.getStagingBytes());
+    }
+}
