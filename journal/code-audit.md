@@ -1,7 +1,7 @@
 # Code audit
 
-Each module's tests share its author's assumptions about other software and other modules. This review, by a reader
-who wrote none of the code, compared those assumptions with their sources, and then checked structure and names.
+Each module's tests share its author's assumptions about other software and other modules. This review, by a model
+that wrote none of the code, compared those assumptions with their sources, and then checked structure and names.
 
 Read line by line: `agent`, `spark`, `pig`, `hadoop`, `client`, `core.owner`, most of `core.holder`, and the node's
 `local`, `buffer`, `metadata`, `os`, `memory`, `storage` and `peer` packages. The other code was only scanned by script
@@ -55,7 +55,7 @@ after the record that moves it, and a start compacts before any address is reuse
 
 ## Benchmark, system tests, command line and cluster
 
-A second reader, who wrote none of them, read the main sources of `bench` (without its HDFS and Valkey clients), `cli` and
+A second model, which wrote none of them, read the main sources of `bench` (without its HDFS and Valkey clients), `cli` and
 `cluster`, and most of those of `system-tests`. No fault test's limits, timing, workload or seed changed.
 
 | Finding | Fix |
@@ -76,10 +76,34 @@ A scenario file with a byte order mark, CRLF and spaces ran as `nobody`, as root
 cgroup v2 mounted; each run listed the limits that it could not enforce. A double Ctrl-C at seven times from 2 s to 30 s
 left no process, mount, loop device, namespace or cgroup.
 
+## Protocol, node wiring, simulator and packaging
+
+A third review read `protocol`, the node's root, `config`, `admin` and `http` packages, the launcher, `simulator`, `demo`,
+`dist` and most shared test utilities. It also read the main sources' changes from 11d8edb to 77a08c1 in the holder, the
+stores, the engine adapters and most of `bench`.
+
+**A frozen node delayed another node's sessions (e2548a8).** `SessionMaintenance` had one thread for each JVM, and each
+deferred close blocked it for 5 s while its node was frozen. With six of them, an idle session on a healthy node did not
+reattach within the 20 s after which a node ends the session of a process that it cannot see. Deferred closes now have
+one executor for each socket. A thread for each close would have no bound, and one thread for all closes would still
+delay those of healthy nodes. Both cases of `SessionMaintenanceTest`, which uses mock nodes, failed before the fix.
+
+| Finding | Fix |
+|---|---|
+| `Node` also wrote the pid file and converted settings | `PidFile`, `ComponentSettings` |
+| `ScaleSimulation` also computed its figures | `ScaleResult` |
+| `RandomFile` repeated `SeededFile` | One class in the client's test jar. `TestFiles` stays, because it generates bytes at any position |
+| The demo and three test classes built the JVM's path or command again | `Commands` |
+| Bare verbs, informal terms (`excused`, `victims`, `drawScale`), the class name `Text`, unnamed constants and a sentinel count | Renamed or named |
+
+The event digests of seeds 0 to 299, and the figures of one scale run, were equal before and after the simulator's
+changes. All remaining pairs of similar code match only in shape.
+
+One configuration file and one scenario file were parsed in 52 generated variants. Of these, 31 gave the expected values,
+18 had invalid content and were refused with the key's name, and 3 omitted values and got the defaults.
+
 ## Open
 
 - On cgroup v2 the benchmark reports disk rates and page cache sizes as not enforced; it does not enforce them.
-- `RandomFile` in the tests of `cli` repeats `SeededFile` in `system-tests`. Sharing it needs a test artifact.
 - The simulated network never fills a send queue, so random seeds do not produce `BUSY` replies.
-- `SessionMaintenance` has one thread for each JVM. A deferred close blocks it for up to 5 s while a node is frozen,
-  which delays the reattachment of that JVM's idle sessions on other nodes. Found by reading, not reproduced.
+- Scenario files and the configuration have separate boolean and integer parsers; only the latter accepts `yes` and `on`.

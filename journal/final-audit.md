@@ -1,6 +1,6 @@
 # Final audit
 
-An audit of commit 51670b0 by a reviewer who wrote none of the code. Each check ran once. None found a violation.
+An audit of commit 51670b0 by a model that wrote none of the code. Each check ran once. None found a violation.
 
 ## Client histories on 20 machines
 

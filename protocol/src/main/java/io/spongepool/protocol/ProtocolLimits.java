@@ -23,7 +23,8 @@ public final class ProtocolLimits {
     private ProtocolLimits() {}
 
     /**
-     * Returns the most bytes in unanswered appends on one connection, and separately in unanswered reads. It is also the size of the shared memory from which the node takes appends.
+     * Returns the most bytes in unanswered appends on one connection, and separately in unanswered reads. It is also
+     * the size of the shared memory from which the node takes appends.
      */
     public static int getWindowBytes(int version) {
         return version == 1 ? 4 << 20 : MAX_WINDOW_BYTES;
