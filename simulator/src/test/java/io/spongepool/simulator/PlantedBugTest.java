@@ -60,6 +60,10 @@ class PlantedBugTest {
                         "P6",
                         new Mutation("owner/StagingWrite", "context.appendRecord(file.toRecord(changedChunks));", "")),
                 arguments(
+                        "concurrent appends are committed in reverse order",
+                        "P1",
+                        new Mutation("owner/AppendQueue", "writes.removeFirst()", "writes.removeLast()")),
+                arguments(
                         "reconciliation covers unresolved puts",
                         "P1",
                         new Mutation(
