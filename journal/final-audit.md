@@ -61,3 +61,36 @@ All 58 fault cases passed in one run on 8e6ad8b, which has the final `core`.
 The 60-minute soak passed on 42b5019, which predates several core fixes and the tuning: 412 tasks, 182 node faults and
 1,079,423 calls, of which the longest took 512 ms. Afterwards each node had 9 MB of live heap, 73 to 98 MB of anonymous
 memory, 94 to 96 descriptors, 2 MB on tmpfs and 8 KiB on disk. It has not been repeated on the final code.
+
+## Review of the changes since 0.1.0
+
+A reviewer who wrote none of them read the changes to the client, protocol, core, node and launcher from 11d8edb to
+3ed3986, except `TierPolicy` and `DestinationSelector`. The review found four bugs. Each has a test that fails without
+its fix.
+
+| Bug | Effect | Fix |
+|---|---|---|
+| On a full cluster, an append was refused while an earlier one was still being copied | The client would seal at a length that the node had passed, so the acknowledged bytes were unreadable | 5cf67e0: the refusal waits for the file's copies |
+| A client replayed up to 16 MiB before it knew the restarted node's version | A node rolled back to 0.1.0 reports a protocol violation, which fails the session | 1a4ad4e: the replay follows the negotiated window |
+| After a read timeout, the scrub freed every copy on that disk | A temporary hang on two machines destroyed intact data | fee972d: the copy stays, but inventories omit it. Keeping it in the inventory would prevent its repair |
+| Shared memory ignored the tmpfs reserve | Four append areas could take the space that the log needs to grow (P4) | b2f1a7f: it stops at twice the reserve |
+
+The simulator's tasks drew random append lengths, which almost never end at a chunk boundary and so were almost never
+copied concurrently. Now 40% of bursts are aligned, and seed 0 catches a planted reordering. `ConcurrentAppendTest`
+forces all six completion orders of three copies: alone, and with a failed allocation, a delete or a restart.
+
+**Compatibility with real processes.** Five nodes of 0.1.0 served an old and a new client on each of two owners, all on
+shared memory. Under load, with SIGKILL each time, both owners and a lender were upgraded, and then one owner and the
+lender were rolled back. Two runs, the second on dd12574, verified 58 and 48 GB, and files written before the first
+restart, without a failed call.
+
+| Assumption | Confirmed in |
+|---|---|
+| Threads can copy from one buffer concurrently | Netty 4.2.22: `getBytes` of composite, direct and unsafe buffers changes no shared position |
+| An empty reply body completes with its header, so the window is freed before the next request | `ChannelOutboundBuffer.removeBytes` |
+| `newHandler` turns off the TLS engine's JDK compatibility mode | `ReferenceCountedOpenSslContext` |
+| An interrupt does not close a non-blocking channel | `SocketChannelImpl.beginRead` of JDK 25; the source of 17 was not read |
+| Writes to a preallocated range cannot lack space | fallocate(2) |
+
+Not fixed: on a nearly full tmpfs, `canGrow` is checked when an append starts, so the log's margin must cover all
+concurrent appends. No test fills it that way. Hung reads are tested in the simulator and in the store, not in the kernel.
