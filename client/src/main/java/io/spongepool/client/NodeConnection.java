@@ -179,15 +179,6 @@ final class NodeConnection implements FrameChannel.Listener {
         checkUsable();
     }
 
-    /** Handles the replies that have arrived, which frees their part of the window. Keeps the lock. */
-    void pollReplies() throws IOException {
-        if (!selecting) {
-            transferFrames(true);
-            progress.signalAll();
-        }
-        checkUsable();
-    }
-
     /** Handles what has arrived and tries to replace a lost socket, without waiting. */
     void pollSocket() {
         if (!selecting && failure == null) {

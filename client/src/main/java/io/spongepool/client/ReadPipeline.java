@@ -70,10 +70,7 @@ final class ReadPipeline implements BufferPool.Holder {
             if (read == null || !read.reached) {
                 submitReads(blockOffset, requiredEndOffset, mismatch);
             } else if (!read.complete) {
-                connection.pollReplies();
-                if (!read.complete) {
-                    connection.awaitProgress();
-                }
+                connection.awaitProgress();
             } else if (read.failure == null && verifyBlock(read, blockOffset)) {
                 read.verifiedOffset = blockOffset;
                 return read;
@@ -93,10 +90,6 @@ final class ReadPipeline implements BufferPool.Holder {
 
     /** Requests the range at {@code blockOffset} unless that is done, and as many following ones as are likely used. */
     private void submitReads(long blockOffset, long requiredEndOffset, boolean verify) throws IOException {
-        if (!connection.hasWindow(MessageType.READ, MAX_READ_BYTES)) {
-            // Otherwise the unread replies to other streams would prevent this stream's read-ahead.
-            connection.pollReplies();
-        }
         if (reads.isEmpty()
                 && (blockOffset < runStartOffset
                         || blockOffset > runEndOffset

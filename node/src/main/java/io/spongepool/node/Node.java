@@ -119,7 +119,6 @@ final class Node {
                 nodeCore.getSpillService(),
                 new NodeAdminHandler(admin, core, status, poolLimit),
                 allocator,
-                workers,
                 core));
         new IdleHeapTrimmer(core, admin).scheduleCheck();
     }

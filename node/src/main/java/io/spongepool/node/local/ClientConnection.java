@@ -42,7 +42,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     ClientConnection(Channel channel, ClientIdentity client, ServerContext server) {
         this.client = client;
         this.server = server;
-        replies = new ReplyWriter(channel, server.workers());
+        replies = new ReplyWriter(channel);
         session = new SessionHandler(client, server, replies);
         decoder = new RequestDecoder(channel.alloc(), this::onRequest);
         channel.config().setRecvByteBufAllocator(decoder);

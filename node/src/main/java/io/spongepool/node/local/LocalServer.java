@@ -58,7 +58,6 @@ public final class LocalServer implements AutoCloseable {
             SpillService spillService,
             AdminHandler adminHandler,
             ByteBufAllocator allocator,
-            Executor workers,
             Executor core)
             throws IOException {
         Path socket = settings.socket().toAbsolutePath();
@@ -66,8 +65,8 @@ public final class LocalServer implements AutoCloseable {
         Path transferDirectory = SharedMemory.prepareDirectory(settings.memoryDirectory());
         Set<Integer> adminUserIds = new HashSet<>(settings.adminUserIds());
         adminUserIds.addAll(List.of(0, (Integer) Files.getAttribute(transferDirectory, "unix:uid")));
-        ServerContext context = new ServerContext(
-                spillService, adminHandler, core, workers, adminUserIds, transferDirectory, new HashMap<>());
+        ServerContext context =
+                new ServerContext(spillService, adminHandler, core, adminUserIds, transferDirectory, new HashMap<>());
         LocalServer server = new LocalServer(new MultiThreadIoEventLoopGroup(
                 Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
                 new DefaultThreadFactory("spongepool-local", true),

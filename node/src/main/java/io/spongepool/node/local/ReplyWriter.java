@@ -7,7 +7,6 @@ import io.netty.channel.ChannelFuture;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.BufferPayload;
-import io.spongepool.node.storage.PayloadWorkers;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
@@ -16,8 +15,6 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,15 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyWriter {
     private final Channel channel;
-    private final Executor workers;
-    private final AtomicInteger queuedReadCount = new AtomicInteger();
+
     private int pendingCount;
     private int pendingAppendBytes;
     private int pendingReadBytes;
     private boolean flushScheduled;
 
-    ReplyWriter(Channel channel, Executor workers) {
-        this.workers = workers;
+    ReplyWriter(Channel channel) {
         this.channel = channel;
     }
 
@@ -76,33 +71,21 @@ final class ReplyWriter {
     /** Copies and releases {@code parts}, so that a client that stops reading pins no chunk. */
     void sendFileBytes(FrameHeader request, List<Payload> parts, @Nullable SharedMemory sharedMemory) {
         // Always queued: the caller is the core executor, which the copy must not delay.
-        queuedReadCount.incrementAndGet();
         enqueueTask(() -> {
-            boolean backlog = queuedReadCount.decrementAndGet() > 0;
-            Runnable copy = sharedMemory == null
-                    ? null
-                    : sharedMemory.prepareReadCopy(parts, request.sharedOffset(), request.length());
-            if (copy == null) {
-                writeFileBytes(request, parts);
-                return;
-            }
-            // One thread copies more slowly than a task reads.
-            PayloadWorkers.runTask(backlog ? workers : Runnable::run, request.length(), () -> {
-                copy.run();
+            try {
+                if (sharedMemory != null
+                        && sharedMemory.copyToReadArea(parts, request.sharedOffset(), request.length())) {
+                    writeReply(request, MessageType.SUCCESS, FrameHeader.SHARED, Unpooled.EMPTY_BUFFER);
+                } else {
+                    ByteBuf body = channel.alloc().directBuffer(request.length());
+                    parts.forEach(
+                            part -> body.writeBytes(BufferPayload.unwrap(part).slice()));
+                    writeReply(request, MessageType.SUCCESS, 0, body);
+                }
+            } finally {
                 parts.forEach(Payload::release);
-                sendReply(request, MessageType.SUCCESS, FrameHeader.SHARED, Unpooled.EMPTY_BUFFER);
-            });
+            }
         });
-    }
-
-    private void writeFileBytes(FrameHeader request, List<Payload> parts) {
-        try {
-            ByteBuf body = channel.alloc().directBuffer(request.length());
-            parts.forEach(part -> body.writeBytes(BufferPayload.unwrap(part).slice()));
-            writeReply(request, MessageType.SUCCESS, 0, body);
-        } finally {
-            parts.forEach(Payload::release);
-        }
     }
 
     /** Reports a violation of the protocol and closes the connection. */

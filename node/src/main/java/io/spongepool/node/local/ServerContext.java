@@ -16,7 +16,6 @@ record ServerContext(
         SpillService spillService,
         AdminHandler adminHandler,
         Executor core,
-        Executor workers,
         Set<Integer> adminUserIds,
         Path sharedMemoryDirectory,
         Map<SessionId, SessionHandler> attachments) {}

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +44,7 @@ final class SharedMemory implements AutoCloseable {
     private final NativeFile readFile;
     private final MemoryMapping readArea;
 
-    /** The connection, each payload and each copy keep the descriptors and the mapping open. */
+    /** The connection and each payload keep the descriptors open. */
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     private int allocatedReadBytes;
@@ -102,13 +101,10 @@ final class SharedMemory implements AutoCloseable {
         return new AppendRange(offset, length);
     }
 
-    /**
-     * Returns a task that copies the borrowed {@code parts} to the read area, and must be run once, on any thread. Returns null if the tmpfs has no room for the range or the connection has ended.
-     */
-    @Nullable
-    Runnable prepareReadCopy(List<Payload> parts, int offset, int length) {
+    /** Borrows {@code parts}. Returns false if the tmpfs has no room for the range or the connection has ended. */
+    boolean copyToReadArea(List<Payload> parts, int offset, int length) {
         if (closed) {
-            return null;
+            return false;
         }
         if (offset + length > allocatedReadBytes) {
             int endOffset = (offset + length + ALLOCATION_STEP_BYTES - 1) & -ALLOCATION_STEP_BYTES;
@@ -116,32 +112,30 @@ final class SharedMemory implements AutoCloseable {
                 reserve.checkSharedMemorySpace(endOffset - allocatedReadBytes);
                 readFile.allocateRange(allocatedReadBytes, endOffset - allocatedReadBytes);
             } catch (IOException e) {
-                return null;
+                return false;
             }
             allocatedReadBytes = endOffset;
         }
-        referenceCount.incrementAndGet();
-        return () -> {
-            int partOffset = offset;
-            for (Payload part : parts) {
-                ((CopyablePayload) part).copyTo(readArea.slice(partOffset, part.length()));
-                partOffset += part.length();
-            }
-            releaseReference();
-        };
+
+        int partOffset = offset;
+        for (Payload part : parts) {
+            ((CopyablePayload) part).copyTo(readArea.slice(partOffset, part.length()));
+            partOffset += part.length();
+        }
+        return true;
     }
 
     @Override
     public void close() {
         closed = true;
         unlinkFiles();
-
+        readArea.close();
         releaseReference();
     }
 
     private void releaseReference() {
         if (referenceCount.decrementAndGet() == 0) {
-            readArea.close();
+
             openFiles.forEach(NativeFile::close);
         }
     }

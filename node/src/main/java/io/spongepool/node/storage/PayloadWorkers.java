@@ -14,7 +14,7 @@ public final class PayloadWorkers implements Executor, AutoCloseable {
             "payload", Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors() + 1));
 
     /** Runs {@code task} on {@code workers}, or in the caller if {@code inputBytes} is small. */
-    public static void runTask(Executor workers, long inputBytes, Runnable task) {
+    static void runTask(Executor workers, long inputBytes, Runnable task) {
         if (inputBytes <= MAX_INLINE_BYTES) {
             task.run();
         } else {

@@ -22,8 +22,8 @@ class SharedMemoryTest {
             try (SharedMemory memory = new SharedMemory(directory, 16 << 20)) {
                 assertThatThrownBy(() -> new SharedMemory(directory, 16 << 20).close())
                         .hasMessageContaining("is full");
-                memory.prepareReadCopy(List.of(), 12 << 20, 0).run();
-                assertThat(memory.prepareReadCopy(List.of(), 13 << 20, 0)).isNull();
+                assertThat(memory.copyToReadArea(List.of(), 12 << 20, 0)).isTrue();
+                assertThat(memory.copyToReadArea(List.of(), 13 << 20, 0)).isFalse();
             }
         }
     }
@@ -33,19 +33,15 @@ class SharedMemoryTest {
         List<Payload> parts = List.of(new BufferPayload(Unpooled.wrappedBuffer(new byte[] {7})));
         try (TestMount mount = TestMount.mountTmpfs(mountPoint, 8 << 20)) {
             Path directory = SharedMemory.prepareDirectory(mount.getPath());
-            Runnable lateCopy;
             try (SharedMemory memory = new SharedMemory(directory, 4 << 20)) {
                 Path filler = mount.fillFreeSpace();
                 assertThatThrownBy(() -> new SharedMemory(directory, 4 << 20)).hasMessageContaining("is full");
-                assertThat(memory.prepareReadCopy(parts, 0, 1)).isNull();
+                assertThat(memory.copyToReadArea(parts, 0, 1)).isFalse();
                 Files.delete(filler);
-                memory.prepareReadCopy(parts, 0, 1).run();
-                lateCopy = memory.prepareReadCopy(parts, 1, 1);
+                assertThat(memory.copyToReadArea(parts, 0, 1)).isTrue();
                 assertThat(Files.readAllBytes(Path.of(memory.getPathPrefix() + ".read"))[0])
                         .isEqualTo((byte) 7);
             }
-            // A copy on a worker can outlast the connection.
-            lateCopy.run();
             assertThat(directory).isEmptyDirectory();
             assertThat(mount.getUsedBytes()).isZero();
         }
