@@ -81,7 +81,7 @@ forces all six completion orders of three copies: alone, and with a failed alloc
 
 **Compatibility with real processes.** Five nodes of 0.1.0 served an old and a new client on each of two owners, all on
 shared memory. Under load, with SIGKILL each time, both owners and a lender were upgraded, and then one owner and the
-lender were rolled back. Two runs, the second on dd12574, verified 58 and 48 GB, and files written before the first
+lender were rolled back. Two runs, the second on 56d8e30, verified 58 and 48 GB, and files written before the first
 restart, without a failed call.
 
 | Assumption | Confirmed in |
