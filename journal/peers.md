@@ -61,3 +61,22 @@ Wrong guess: that these two serial stages were the whole cause. Making both para
 | The JVM's default inlining in the nodes, after 25 s of load | 48.4, 42.7 core-s against 47.4, 44.2: less in the threads, more in the compiler |
 
 Kernel TLS could not be tried, because this kernel lacks it.
+
+**Each change by itself.** Commit eeb8008 has a system property that disables each. `peers --variant 1-task` with a 5 s
+warm-up on an idle 32-core VM, three alternating runs:
+
+| Variant | Spill time (s) | Core-seconds per GiB | Outcome |
+|---|---|---|---|
+| All changes | 4.94, 4.81, 4.76 | 9.4, 8.5, 8.2 | |
+| A window of 4 MiB | 6.34, 6.49, 6.49 | 8.3, 8.2, 8.6 | 16 MiB kept, as client protocol version 2 |
+| One append of a file at a time | 5.74, 5.56, 5.61 | 8.6, 8.3, 8.3 | Concurrent appends kept |
+| A holder verifies and copies on workers | 4.97, 5.20, 4.79 | 9.1, 9.4, 8.9 | The receiving thread kept: about 7% less CPU, but the ranges overlap |
+| Deep prefetch from remote memory | 4.78, 4.68, 4.93 | 8.4, 8.1, 8.6 | The limit kept: 70 MiB less memory on the owner |
+| No read copies on workers | 4.75, 5.10, 4.77 | 8.2, 8.8, 8.1 | Removed |
+| No polling for replies before a read-ahead | 4.86, 4.83, 4.52 | 8.7, 8.3, 8.0 | Removed |
+| 2 malloc arenas, not 16 | 4.69, 4.91, 4.90 | 8.3, 8.7, 8.7 | Back to 2, although the profile had 4% in malloc's lock |
+| No TLS | 4.51, 4.61, 4.77 | 6.4, 6.6, 6.7 | TLS costs 4% of the time and 1.8 core-seconds |
+
+Together, against the parent 4e8a718 with a 10 s warm-up: one task 9.25, 6.88, 6.63 s to 4.68, 4.84, 4.71 s. Sixteen tasks
+did not gain (4.58, 3.33, 3.37 s to 3.61, 3.24, 3.38 s), since they use all cores: 14 core-seconds per GiB, of which about 4
+are the first touch of lent memory. Their memory growth includes 16 owners' staging areas and the growth of 28 JVMs.
