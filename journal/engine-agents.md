@@ -29,6 +29,23 @@ Mean run time of the `no-spill` job. The two sides of each pair ran at the same 
 
 The Pig job used G1 in the first row and, like Pig's own tasks, the parallel collector in the second.
 
+That machine was too noisy to resolve 2%. The repeat ran on otherwise idle 8-core VMs, with the order reversed in every
+second pair and each VM's first pair discarded for its cold page cache. Figures are mean differences with 95% intervals.
+
+| Method | Hadoop | Spark | Pig |
+|---|---|---|---|
+| One `spongepool bench` invocation for each pair; 2 lenders, `warm-up=3s` | +5.0% ± 2.1% (84 pairs) | +3.2% ± 2.1% (75) | -0.1% ± 1.7% (66) |
+| One invocation, whose `job.command` repeats the job with and without `SPONGEPOOL_SOCKET` | +2.7% ± 1.1% (289) | -0.2% ± 1.9% (108) | -0.2% ± 0.9% (151) |
+
+With the first method, only the Spongepool side shares the machine with newly started nodes and the benchmark's monitor.
+That probably explains the difference between the rows, but their intervals overlap. The code is 11d8edb, except that
+Spark's second row includes the redirection of [partition files](spark-partition-files.md).
+
+Hadoop missed the target of 2% with both methods. A class loading trace showed 35 ms for the session that every reducer
+opened at its start, because `MergeManagerImpl` fixes its merge factor in its constructor. Since 12319ad the session opens
+at the first spill, and then sets that factor by reflection. In 352 rotations of stock, old and new on 7 cores, at a load
+average of 6 to 270, the old plugins cost +2.5% ± 1.4% and the new ones +0.4% ± 1.5%.
+
 ## First job timings
 
 One run each of `idle-disk` at a reduced size, at a load average of 50 to 75, so these are rough.
@@ -62,6 +79,12 @@ Spark 3.3.4 passes the agent's check and gave the stock results, so the mismatch
 
 ## Wrong guesses and traps
 
+- **Spongepool beat the RAM disk by up to 36% on the 8-core VMs.** The RAM disk was no limit there: these VMs are slow to
+  touch new pages. On a VM that keeps its memory, after 106 GiB of tmpfs had been filled and freed, tmpfs wrote 2.1 GB/s,
+  and Spongepool's median was 2% below the RAM disk's for Hadoop, 6% above it for Spark and 8% above it for Pig.
+- **Seven other readers were expected to slow every stock engine severalfold.** Pig took 9 to 14 times as long and Hadoop
+  3 times, but Spark only 1.3 times, probably because its read-ahead threads keep many requests queued. An 85% cut of its
+  141 s would need 21 s, and the job takes 32 s on a RAM disk.
 - **A lost spill reached Spark's driver as `UnknownReason`.** The exception's cause was a client class, which a driver
   without the agent cannot deserialize. Only a test with a separate executor process showed it. The agent now throws a
   plain `IOException` that quotes the cause.

@@ -15,7 +15,7 @@ Each run is one invocation of `spongepool bench spark --variant wide-shuffle` on
 |---|---|---|---|
 | Leave the files on local disk (11d8edb) | 237.0, 233.1, 231.4 | 187.0, 188.6, 206.9 | 21, 19, 11 |
 | `spark.shuffle.sort.bypassMergeThreshold=0` on both sides, so that maps sort and spill | 246.8, 227.3, 238.6 | 161.3, 143.8, 158.4 | 35, 37, 34 |
-| Start on local disk, and move large files (chosen) | 235.7, 228.9, 245.8 | 155.4, 148.9, 152.2 | 34, 35, 38 |
+| Start on local disk, and move large files (chosen, 6ef0efa) | 235.7, 228.9, 245.8 | 155.4, 148.9, 152.2 | 34, 35, 38 |
 
 The setting gains as much, but users would have to know of it, and it changes the writer of every small shuffle too.
 
