@@ -94,3 +94,32 @@ restart, without a failed call.
 
 Not fixed: on a nearly full tmpfs, `canGrow` is checked when an append starts, so the log's margin must cover all
 concurrent appends. No test fills it that way. Hung reads are tested in the simulator and in the store, not in the kernel.
+
+## Following the manual as a new user
+
+A reviewer followed the README and the manual from fresh clones with empty Maven repositories, under paths with spaces.
+Commit a685ebb fixes the first four findings.
+
+| Finding | Fix |
+|---|---|
+| A truncated class data archive crashed every start of a node with SIGBUS | The archive's name also covers its content, which takes 7 ms to checksum. `check-tarball.sh` tests it |
+| The packaging script failed, and with it `mvn package`, if the JVM could not dump the archive, as with a `-javaagent` in `JAVA_TOOL_OPTIONS` | A warning |
+| From reading `stage.sh`: an interrupted build would leave its node running | An exit trap, checked with SIGINT and SIGTERM |
+| In a built, read-only checkout, commands failed with an error of `mkdir` | The launcher says so and runs the build output |
+| The demo does not start with a container's default `/dev/shm` of 64 MiB | The README says to enlarge it, as the error already did |
+| The Hadoop page ran `bench` from the Debian package, which lacks it | It names `bin/spongepool` |
+
+These worked unchanged:
+
+- The build's node with a `/dev/shm` of 64 MiB, without a network, and twice at once. With a `/dev/shm` that is read-only
+  or has 4 KiB, the build only warns.
+- The tarball as `nobody`: the client example, `status`, `reclaim`, `lend` and `drain`, with sizes such as `10 MB`.
+- The extracted Debian package: `init`, a restart on a full tmpfs under a task, and a start with a corrupt log.
+- The demo, the simulator's commands at a small size, and the manual's scenario saved with a BOM and CRLF, scaled down.
+- TeraSort, a Spark window query and a Pig script, which spilled through the packaged adapters. TeraValidate passed, and
+  the other two equaled the stock results. They ran in local mode from the engines' main classes, not their shell scripts.
+
+Not run: installing the package, systemd, the recipes on YARN, and `bench` on several hosts.
+
+Left as it is: another garbage collector in `JAVA_TOOL_OPTIONS` conflicts with the launcher's `-XX:+UseSerialGC`, so the
+JVM does not start. After `mvn test`, `archive-classes` fails until the next `mvn package`.

@@ -105,5 +105,5 @@ which include it, cost 0.2 to 0.4 s of CPU. The HTTP server is 24 of 3,800 loade
 loaded on first use, so lazy initialization was not built.
 
 The build records the class list from a real node, and `archive-classes` dumps the archive in about 4 s. Its file name
-has a digest of the JDK and the jars, so a stale archive is never passed to the JVM. Under a path with a space, JDK 17
-loaded the node's classes from the jars despite the archive, and idle nodes had 90 to 94 MiB.
+has a digest of the JDK, the jars and its content, so a stale or damaged archive is never passed to the JVM. Under a path
+with a space, JDK 17 loaded the node's classes from the jars despite the archive, and idle nodes had 90 to 94 MiB.
