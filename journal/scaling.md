@@ -1,7 +1,7 @@
 # From 20 to 1,000 real nodes
 
 **Problem.** The simulator shows flat per-node costs, but has no TLS handshakes, JIT compiler or shared links.
-docs/scaling.md has the set-up and the results. This entry has what went wrong on the way, and the next limits. The runs
+docs/scaling.md has the set-up and the results. This entry has what went wrong on the way, and the next limits. The first runs
 with 1,000 nodes used the core of 8688800 (the first two, that of 81539e7); the smaller ones used earlier builds.
 
 ## Coordination between hosts
@@ -31,7 +31,7 @@ The checker reported that one reclaim had not started after 2.2 s. The record wa
 arriving after 2.23 s and eviction starting 6 ms later. We kept the same recording for 1,000 nodes, where all 70 reclaims
 passed. The command's start-up time still adds to the delay that an operator sees.
 
-## Next limits, not yet addressed in these runs
+## Limits that these runs showed
 
 1. **Uneven lenders.** The busiest lenders were all in the largest task's rack. Owners prefer the own-rack half of their
    working set, and an active set replaces one member in 10 s. Replacing members by their fill level should even this out.
@@ -43,3 +43,33 @@ passed. The command's start-up time still adds to the delay that an operator see
    after a minute of load, the network threads 38% and the payload threads 7%. CPU time per GiB was 57 core-seconds in
    `scale` and 24 over the ten minutes of `scale-churn`. At saturation, without reads, it was 11.
    So compilation explains only part of the distance to the goal of 1.5; the rest was not profiled.
+
+## Second series, with balanced working sets
+
+`holder-choice.md` has the fix for the first limit. These are all runs of `scale` after it; none had an error.
+
+| Nodes, commit | Slowest three | Mean task MiB/s | Busiest lender | New connections | Hedged puts | To local disk |
+|---|---|---|---|---|---|---|
+| 100, 391e690 | 12.2 s | 39.1 | 1.10 | 402 | 20 | 19% |
+| | 11.8 s | 39.9 | 1.11 | 360 | 11 | 18% |
+| | 12.0 s | 38.7 | 1.11 | 362 | 4 | 19% |
+| 100, 4e8a718, a rehearsal with the class data archive | 11.3 s | 40.8 | 1.13 | | | |
+| 1,000, 4e8a718 | 10.9 s | 38.8 | 1.37 | 1,486 | 80 | 20% |
+| | 10.4 s | 37.8 | 1.44 | 5,874 | 78 | 21% |
+| | 10.9 s | 37.7 | 1.39 | 5,758 | 66 | 21% |
+
+The baseline took 63.3 s on 25 machines and 63.5 s on 250. One of the 250 machines lacked network links and was replaced
+before the runs.
+
+Hedged puts fell from 2,108 to under 100, and task throughput rose from 87% to 97% of that at 100 nodes. Other machines and
+other commits lie between the two series, so the working set may not explain all of that. Cold connections (the second
+limit) matter less than we guessed: the first run, which started 9 s sooner after its warm-up, opened a quarter as many and
+gained under 3%. The third limit was not measured again.
+
+## The tracker's idle CPU time
+
+A tracker of 200 idle nodes took 6.7% of a core. We measured it again by thread, with 200 nodes on 25 machines that report
+every second. About a minute after the start its network threads took 6.4 to 8.8%, and 40 s later 3.1 to 5.6%, with about
+200 wake-ups a second in both periods. We take the fall for JIT compilation, and the rest for one wake-up and one TLS record
+for each report; we did not profile methods. `Tracker` itself does one map update for a report and draws 40 samples a second,
+so we left it alone. Fewer reports would make hints older, and `cluster.report-interval` already offers that trade.

@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 /** Runs a range of seeds on all cores, or one large cluster. */
 public final class SimulatorMain {
     private static final String USAGE =
-            "Usage: SimulatorMain seeds FIRST_SEED SEED_COUNT | scale NODE_COUNT TASK_COUNT | skew NODE_COUNT TASK_COUNT";
+            "Usage: SimulatorMain seeds FIRST_SEED SEED_COUNT | scale CLUSTER_SIZE TASK_COUNT | skew CLUSTER_SIZE TASK_COUNT";
     private static final int MAX_ARGUMENT = 999_999_999;
 
     private SimulatorMain() {}
@@ -38,7 +38,7 @@ public final class SimulatorMain {
             }
             case "scale", "skew" -> {
                 int nodeCount = parseNumber(
-                        "NODE_COUNT", arguments[1], ScaleSimulation.TRACKER_COUNT + 1, PeerMessage.MAX_MEMBER_COUNT);
+                        "CLUSTER_SIZE", arguments[1], ScaleSimulation.TRACKER_COUNT + 1, PeerMessage.MAX_MEMBER_COUNT);
                 int taskCount = parseNumber("TASK_COUNT", arguments[2], 1, nodeCount - 1);
                 ScaleScenario scenario = arguments[0].equals("scale")
                         ? ScaleScenario.createTrueSize(nodeCount, taskCount, 1)

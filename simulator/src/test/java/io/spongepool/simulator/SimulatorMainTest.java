@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulatorMainTest {
     @ParameterizedTest
     @CsvSource({
-        "scale 0 0, NODE_COUNT must be an integer from 4 to 10000",
-        "scale 10001 1, NODE_COUNT must be an integer from 4 to 10000",
+        "scale 0 0, CLUSTER_SIZE must be an integer from 4 to 10000",
+        "scale 10001 1, CLUSTER_SIZE must be an integer from 4 to 10000",
         "scale 10 0, TASK_COUNT must be an integer from 1 to 9",
         "skew 10 10, TASK_COUNT must be an integer from 1 to 9",
         "seeds -1 5, FIRST_SEED must be an integer from 0",
