@@ -1,6 +1,7 @@
 package io.spongepool.bench.scenario;
 
 import io.spongepool.node.config.ConfigException;
+import io.spongepool.node.config.Parsers;
 import io.spongepool.node.config.PropertiesFile;
 import io.spongepool.node.config.Units;
 import java.io.IOException;
@@ -113,7 +114,7 @@ public final class ScenarioProperties {
     }
 
     boolean getFlag(String key, boolean defaultValue) {
-        return parseValue(key, String.valueOf(defaultValue), text -> parseChoice(text, List.of(true, false)));
+        return parseValue(key, String.valueOf(defaultValue), Parsers::parseBoolean);
     }
 
     static <T> T parseChoice(String text, List<T> choices) {

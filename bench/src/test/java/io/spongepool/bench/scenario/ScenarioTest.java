@@ -54,6 +54,13 @@ class ScenarioTest {
         assertThat(properties.getText("job.command", "")).isEqualTo("'a' 'b #c'");
     }
 
+    @ParameterizedTest
+    @CsvSource({"Yes, true", "on, true", "OFF, false"})
+    void parsesFlagsAsNodeDoes(String text, boolean expected) throws IOException {
+        assertThat(ScenarioProperties.load("single", Map.of("headline", text)).getFlag("headline", !expected))
+                .isEqualTo(expected);
+    }
+
     @Test
     void overridesVariantsAndIgnoresSpaces() throws IOException {
         assertThat(parseVariants("small", Map.of("tasks.files.size ", " 1 MiB", " tasks.files.scans", " 2 ")))

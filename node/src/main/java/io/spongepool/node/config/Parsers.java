@@ -10,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The value types of settings, with their range checks. */
-final class Parsers {
+public final class Parsers {
     static final int MAX_PORT = 65_535;
     private static final int MAX_NAME_LENGTH = 200;
     private static final String HOST = "[A-Za-z0-9_][A-Za-z0-9._-]{0,199}|\\[[0-9A-Fa-f:.]{2,45}]";
@@ -64,7 +64,7 @@ final class Parsers {
         return checkRange(text, Units.parseRate(text), 64L << 10, 1L << 40, limit -> Units.formatSize(limit) + "/s");
     }
 
-    static boolean parseBoolean(String text) {
+    public static boolean parseBoolean(String text) {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "true", "yes", "on" -> true;
             case "false", "no", "off" -> false;
