@@ -4,14 +4,14 @@
 
 One run each on an idle 32-core VM, except where two are listed.
 
-| Scenario | Local disk | Strict order | Overflow (default) |
+| Scenario | Local disk | Strict order | Overflow, the owner's disk first |
 |---|---|---|---|
 | `peak` | 96.9 s | 74.2 s (1.3x) | 37.8 s, 38.6 s (2.5x) |
 | `fast-disk` | 4.75 s | 9.97 s (0.5x) | 4.36 s (1.1x) |
 
 Strict order remains as `placement.strict-tier-order`, for operators who must keep spills off other workers' disks.
 
-- **Why `peak` reaches 2.5x.** A node reports its disks as busy only while its own tasks saturate them, so the disks of
+- **Why `peak` reached 2.5x.** A node reports its disks as busy only while its own tasks saturate them, so the disks of
   owners that finish early become remote disks. Holders queue up to a second of disk puts instead of refusing them, which
   would waste the link. The 16.5 GB went 29% to remote memory, 40% to local disks and 31% to remote disks, and the write
   phase ran at the summed rate of the disks.
@@ -20,9 +20,46 @@ Strict order remains as `placement.strict-tier-order`, for operators who must ke
 - **Cost to other jobs.** A disk that another job uses is skipped: in `busy-disk` that job kept 100% of its rate, against
   44% beside local spills.
 - **Sharing scarce memory** is first come, first served. Each owner uses its own disk backing first, which leaves the
-  lenders' backing to the spills that grow largest. No alternative was built. Giving memory to the largest spills needs
-  their sizes in advance. Letting a few tasks finish entirely in memory would reuse it, but only the lender-backed part
-  can be shared, which bounds the gain at an estimated 17%.
+  lenders' backing to the spills that grow largest. Two alternatives are measured below. A third was not built: letting a
+  few tasks finish entirely in memory would reuse it, but only the lender-backed part can be shared, which bounds the
+  gain at an estimated 17%.
+
+## Which disks to use once memory is full
+
+In the runs above, an owner wrote to its own disk first and striped only the backlog. Commit eeb8008 stripes over all
+disks instead, and `-Dexperiment.local-disk-first=true` restores the earlier policy there. `peak`, three runs each:
+
+| Policy | Spill time (s) | Core-seconds per GiB |
+|---|---|---|
+| The owner's disk first | 39.26, 38.37, 38.52 | 34.4, 31.9, 31.8 |
+| **Stripes over all disks** | 33.43, 32.70, 33.48 | 41.0, 40.1, 41.3 |
+
+By the medians, striping saves 13% of the time and costs 29% more CPU. It is the default, because the disks, not the
+cores, limit the peak. Commit 5a604c4 then restricted it to sessions with a backlog and enough ready chunks for a wide
+stripe; the runs in this section and the next precede that commit.
+
+## Which tasks get the memory
+
+`peak` at eeb8008 on an idle 32-core VM, with a 5 s warm-up. Each of three rounds ran every row once, with no error or
+mismatch. The VM's cores waited for the host for 109, 174 and 30 core-seconds in the three rounds, which probably
+explains the slower second round.
+
+| Policy | Spill time (s) | Fastest task (s) | Core-seconds per GiB | Median MiB in memory / on local disks / on remote disks |
+|---|---|---|---|---|
+| **First come, first served** | 33.78, 36.34, 34.17 | 12.1, 13.5, 11.5 | 40.5, 45.9, 41.9 | 4898 / 2304 / 8499 |
+| Equal shares | 33.59, 35.94, 33.88 | 11.0, 12.0, 11.4 | 39.9, 49.3, 42.7 | 4326 / 1961 / 9464 |
+| Disks first, memory after 300 MB | 36.48, 34.11, 35.00 | 17.0, 18.4, 17.6 | 41.7, 38.9, 42.7 | 4092 / 1600 / 10076 |
+| Strict order | 74.41, 78.36, 73.74 | 20.3, 24.5, 22.3 | 27.4, 38.3, 28.2 | 5052 / 10699 / 0 |
+
+- **Equal shares** (`quota.session-memory=170000000`) were 1% faster in each round, which is far less than the spread
+  between rounds. The share depends on the number of tasks that will spill, which no node knows in advance, so the quota
+  stays off by default.
+- **Disks first** (`-Dexperiment.memory-after=300000000`) gives a session memory only after it has written 300 MB. The
+  disks start before memory fills, and the largest spills get the most memory without declaring their sizes. The slowest
+  tasks gained nothing measurable, and the fastest took 45% longer. It would also send every small spill to disk on an
+  idle cluster, so it was rejected.
+- **Strict order** (`placement.strict-tier-order=true`) takes 2.2 times as long. By the medians it uses a third less
+  CPU, and 0.7 network bytes for each spilled byte instead of 1.95.
 
 ## When another job reads every disk
 
