@@ -72,3 +72,64 @@ simulated.
 
 Three sentences were false or incomplete, and are corrected: the memory directory has mode 0711 and not 0700; the session
 and file limits also throw `CapacityExceededException`; and empty files do not count toward the file limit.
+
+## Client histories under saturation
+
+The [previous run](final-audit.md) on several machines had a light load. This one, on dd76315, saturated staging, lent
+memory and the disks. It ran once.
+
+Twenty virtual machines of 2 cores ran one node each, with TLS and the default timeouts. Links were capped and configured
+at 1 Gbit/s. Disks were capped at 20 MiB/s, a sixth of the link, so that owners stripe over remote disks. Traffic passed
+through tunnels that use the machines' cores, and processors differ by up to a factor of 2. Fourteen machines lent
+256 MiB each. Six were owners with pools of 32 MiB and 128 MiB of staging, and each ran two `LoadGenerator` processes:
+
+    --tasks 2 --data 1g --rate 1g --write-percent 97
+    --tasks 1 --data 512m --rate 24m --write-percent 20
+
+In 90% of the samples, staging held at least 94 MiB and a lender at least 250 MiB. Of the placed bytes, 72% went to remote
+disks, 16% to remote memory and 12% to local disks. Owners used 73 to 93% of their CPU.
+
+No stripe was degraded when a fault began. Each failed lender held 255 MiB in memory and 510 to 750 MiB on disk, and each
+failed owner held 440 to 560 MiB for the others. Tasks read 0.6 to 14 GB during each fault. After a power loss, the tmpfs
+directory was deleted.
+
+| Start (s) | Duration (s) | Fault | Degraded until (s) | Longest call on another machine (s) |
+|---|---|---|---|---|
+| 107 | 49 | SIGKILL of a lender | 32 | 1.1 |
+| 160 | 25 | Power loss of a lender that is a tracker | 33 | 1.6 |
+| 204 | 21 | Pause of a lender | 20 | 1.2 |
+| 245 | 56 | Partition of a lender, longer than the lease | 36 | 1.9 |
+| 321 | 21 | One-way partition of a lender | 21 | 1.3 |
+| 366 | 5 | Reclaim on one lender | | 1.4 |
+| 406 | 7 | SIGKILL and restart of a lender | 14 | 1.2 |
+| 458 | 19 | SIGKILL of an owner, whose tasks keep running | 17 | 1.0 |
+| 512 | 21 | Partition of an owner | 21 | 1.6 |
+| 563 | 21 | Pause of an owner and its tasks | 20 | 1.9 |
+| 614 | 10 | SIGTERM and restart of a lender | 8 | 1.2 |
+| 659 | 8 | SIGTERM and restart of an owner | 6 | 0.9 |
+| 689 | | SIGKILL of three tasks, and three new ones | | |
+| 719 | 4 to 16 | Reclaim on all 14 lenders | | 9.8 |
+| 766 | 71 | Power loss of an owner and its tasks | 29 | 2.4 |
+| 847 | 71 | SIGKILL of a lender, while all tasks read all their files at full speed | 62 | 3.1 |
+
+`HistoryChecker` passed the record: 21 tasks, 902,092 calls, 347 GB written and 86 GB read. The writers deleted most of
+their files unread.
+
+| Promise | Result |
+|---|---|
+| P1, P2, P4 | No failed call and no wrong byte. The nodes rebuilt 6.1 GB from parity and repaired 4,528 chunks. |
+| P3 | Each of 15 reclaims began within 10 ms of the node's receipt of the request, and ended within 16.4 s of the command's start. |
+| P5 | The killed tasks' sessions ended within 1 s, and the dead owner's leases within 47 s. Running nodes were idle 9 s after the last task, and the lender that was dead at that time 45 s after its restart. |
+| P6 | The killed owner's calls blocked for 18.4 s and then succeeded. |
+
+The checker does not judge these three results:
+
+- **The 2 s of P3 exclude the command's start-up.** `spongepool reclaim` took 0.4 to 2.15 s to reach a saturated node, and
+  a similar command ran in 0.5 to 0.7 s on an idle one. So one lender began 2.15 s after the command's start. The checker
+  counted from that start, and passed only because it samples once a second: it can miss a delay of under 3 s.
+- **Repair takes twice as long beside unlimited reads**: 62 s, at about 15 chunks a second. That is above the guaranteed
+  twelfth of the links, but a second failure in that time would lose data.
+- **A reclaim on all lenders stalls writers on every owner**, for up to 9.8 s in one `sync()`. The probable cause is that
+  eviction has priority on all disks at once. P4 permits this.
+
+The run did not cover a full cluster, two failures at once, corruption, or a reclaiming lender's own tasks.
