@@ -123,3 +123,16 @@ Not run: installing the package, systemd, the recipes on YARN, and `bench` on se
 
 Left as it is: another garbage collector in `JAVA_TOOL_OPTIONS` conflicts with the launcher's `-XX:+UseSerialGC`, so the
 JVM does not start. After `mvn test`, `archive-classes` fails until the next `mvn package`.
+
+## Final measurements
+
+- The 60-minute soak passed on cd64b96: 567 tasks, 1.1 million calls, 186 node faults, 53 reclaims, and a longest call of
+  0.37 s. Live heap ended within 1.4 MB of its start, and descriptors and disk at their idle levels. Anonymous memory ended
+  10 to 33 MB higher, and tmpfs 0.6 MB.
+- The 63 real-process fault cases passed on 2107a5d, and 100,000 simulator seeds on 693f122.
+- One invocation of `peak` with both sides reported one error, and the summary script had dropped its text. Spongepool's
+  side stored all bytes in its usual time. The local-disk mean was 95.29 s, against 95.95 to 96.55 s in four later runs,
+  and 0.7 s less is what the absence of the third-largest task gives. So the memory cgroup probably killed that task. A
+  second such invocation and three runs of the local-disk side did not reproduce it.
+- `fast-disk` with only its three largest tasks, on a loaded machine at 3ed3986, took 3.16 s against 4.25 s (1.34x). With
+  all 30 tasks, the nodes compete for the machine's cores and its one physical disk.

@@ -21,3 +21,7 @@ first two rows had a local pool of 1 GiB and the others 256 MiB. Seconds for eac
   record and the reply, and about 130 microseconds of CPU for each message between nodes.
 - Not built: chunks that pack several files. They would make writes as cheap as one file's, but need a new storage format,
   an index entry for each 4 KiB, and 4 KiB remote reads.
+
+Sending small appends together, by itself, gained nothing with appends of 1 to 32 KiB to 256 files on an idle VM (eeb8008:
+6.06, 6.01, 6.09 s against 5.91, 5.95, 6.75 s). It stays for 4 KiB appends, where sending took a fifth of the client's
+profile; that case was not timed alone. With 4,096 files, a spill is still 4 to 14% slower than on a disk without seek time.

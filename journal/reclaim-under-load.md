@@ -24,3 +24,6 @@ upper bounds. The last two used `--set warm-up=0s --set tasks.reducer.size=12500
   was spent in the connection and the reply.
 - With reads that continue, all lenders took up to 110 s of the 120 s. Moves share the lenders' links with those reads;
   whether that or the CPU was the limit was not determined.
+
+On an idle VM with default settings (dd76315), one lender took 35 s and all took 107 s, so the links and disks, not the CPU
+shortage above, set that time. The own task lost 3.8% and up to 11%, of which 3.5 and 11 points were lost on the core.

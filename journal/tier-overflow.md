@@ -38,6 +38,20 @@ By the medians, striping saves 13% of the time and costs 29% more CPU. It is the
 cores, limit the peak. Commit 5a604c4 then restricted it to sessions with a backlog and enough ready chunks for a wide
 stripe; the runs in this section and the next precede that commit.
 
+The cause of the gain is the read phase: a task that fills its own disk for 18 s needs another 18 s to read it. The
+simulator, whose disks share their time between reads and writes, chose among the variants (speedup, one run each):
+
+| Nodes, tasks | 50, 30 | 30, 29 | 30, 29 equal tasks | 12, 3 |
+|---|---|---|---|---|
+| The owner's disk first | 2.27 | 1.12 | 0.99 | 4.01 |
+| The owner's disk first, up to 20% of a spill | 2.48 | 0.93 | 0.99 | 4.08 |
+| Only stripes | 2.65 | 1.36 | 0.97 | 4.87 |
+| Stripes, and the owner's disk whenever it is idle | 2.53 | 1.36 | 0.97 | 4.89 |
+| **Stripes while they are faster than the owner's disk** | 2.59 | 1.11 | 1.00 | 4.87 |
+
+The last is the only one that never loses to local disk. At true size it gives 2.65 against 2.35 with 4 MiB chunks, but
+1.94 against 2.40 with the simulator's coarse 32 MiB chunks, probably because one such chunk exceeds the queue thresholds.
+
 ## Which tasks get the memory
 
 `peak` at eeb8008 on an idle 32-core VM, with a 5 s warm-up. Each of three rounds ran every row once, with no error or
