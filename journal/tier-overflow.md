@@ -90,3 +90,13 @@ runs had 4 owners with 100 to 200 MiB each, 3 lenders with 300 MiB in all, and n
 Overflow avoided the contended remote disks, so the cost stayed on the owners' own. The full run is invalid as a measure
 of that cost: jobs lost a quarter of their rate on disks that held no spills, which points to CPU starvation. The testbed limits reads and
 writes separately, so a reading job competes only with the spills' reads; a real disk would also charge it for writes.
+
+At full size on an idle 32-core VM (the code of dd76315), in one invocation:
+
+| Store | Spill time | Kept rate on owners (delay) | Kept rate on lenders |
+|---|---|---|---|
+| Local disk | 116.7 s | 71% (35 s) | 100% |
+| Overflow | 99.3 s | 76% (24 s) | 100% |
+| Strict order | 95.3 s | 75% (24 s) | 100% |
+
+Overflow costs other jobs nothing measurable here, because it leaves their disks alone. For the same reason it gains nothing.
