@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.examples.terasort.TeraGen;
 import org.apache.hadoop.examples.terasort.TeraSort;
 import org.apache.hadoop.examples.terasort.TeraValidate;
@@ -69,13 +70,8 @@ class YarnJobTest {
         String output = directory.resolve("output").toString();
         Path report = directory.resolve("report");
         HadoopProcess generator = yarn.runTool(TeraGen.class, LOCAL_RUNNER, Long.toString(rowCount), input);
-        HadoopProcess sort = yarn.runTool(
-                TeraSort.class,
-                "-Dmapreduce.application.classpath=" + yarn.getStockClassPath(),
-                "-libjars",
-                LIBRARY_JAR,
-                REDUCE_PLUGIN,
-                MAP_PLUGIN,
+        HadoopProcess sort = runTeraSort(
+                yarn,
                 "-Dmapreduce.job.reduces=2",
                 // Without HDFS, tasks resolve the partition file against this directory.
                 "-Dmapreduce.job.working.dir=" + output,
@@ -101,15 +97,7 @@ class YarnJobTest {
             hdfsYarn.startDaemons(
                     getWorkers().stream().map(LocalNode::getSocket).toList());
             HadoopProcess generator = hdfsYarn.runTool(TeraGen.class, "1000000", "input");
-            HadoopProcess sort = hdfsYarn.runTool(
-                    TeraSort.class,
-                    "-Dmapreduce.application.classpath=" + hdfsYarn.getStockClassPath(),
-                    "-libjars",
-                    LIBRARY_JAR,
-                    REDUCE_PLUGIN,
-                    MAP_PLUGIN,
-                    "input",
-                    "output");
+            HadoopProcess sort = runTeraSort(hdfsYarn, "input", "output");
             hdfsYarn.runTool(TeraValidate.class, "output", "report");
             Path report = directory.resolve("report");
             hdfsYarn.runTool(FsShell.class, "-get", "report/part-r-00000", report.toString());
@@ -246,5 +234,18 @@ class YarnJobTest {
 
     private static List<LocalNode> getWorkers() {
         return cluster.getNodes().subList(0, WORKER_COUNT);
+    }
+
+    /** Runs TeraSort with the adapter supplied only through {@code -libjars}. */
+    private static HadoopProcess runTeraSort(YarnCluster target, String... jobArguments) throws Exception {
+        Stream<String> adapterArguments = Stream.of(
+                "-Dmapreduce.application.classpath=" + target.getStockClassPath(),
+                "-libjars",
+                LIBRARY_JAR,
+                REDUCE_PLUGIN,
+                MAP_PLUGIN);
+        return target.runTool(
+                TeraSort.class,
+                Stream.concat(adapterArguments, Stream.of(jobArguments)).toArray(String[]::new));
     }
 }
