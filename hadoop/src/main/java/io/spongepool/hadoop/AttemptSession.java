@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One task attempt's session and counters, and its one-time choice between Spongepool and local disk. Thread-safe. */
+/**
+ * One task attempt's session, counters and first spill failure, and its one-time choice between Spongepool and local
+ * disk. Thread-safe.
+ */
 final class AttemptSession {
     private static final Logger LOG = LoggerFactory.getLogger(AttemptSession.class);
 
@@ -25,7 +28,12 @@ final class AttemptSession {
     private @Nullable Runnable openListener;
     private boolean openAttempted;
     private @Nullable SpillSession session;
-    private @Nullable IOException readFailure;
+    private volatile @Nullable Throwable failure;
+    private String failureMessage = "";
+
+    interface Operation<T> {
+        T run() throws IOException;
+    }
 
     AttemptSession(TaskAttemptID attemptId, Configuration configuration, Reporter reporter) {
         this.attemptId = attemptId;
@@ -72,17 +80,29 @@ final class AttemptSession {
         return session.createFile();
     }
 
-    synchronized IOException recordReadFailure(IOException failure) {
-        if (readFailure == null) {
-            readFailure = failure;
+    /**
+     * Runs an operation on a spill file. The first failure also fails all later operations and {@link #checkFailure},
+     * because mappers, combiners and reducers perform spill I/O and may ignore what it throws.
+     */
+    <T> T runOperation(String messageOnFailure, Operation<T> operation) throws IOException {
+        if (failure != null) {
+            throw describeFailure();
         }
-        return failure;
+        try {
+            return operation.run();
+        } catch (IOException e) {
+            recordFailure(messageOnFailure, e);
+            throw describeFailure();
+        } catch (RuntimeException | Error e) {
+            recordFailure(messageOnFailure, e);
+            throw e;
+        }
     }
 
-    /** Call this before the attempt commits: reducers and combiners read runs, and may have ignored the exception. */
-    synchronized void checkReadFailure() {
-        if (readFailure != null) {
-            throw new UncheckedIOException(readFailure);
+    /** Call this before the attempt commits. */
+    void checkFailure() {
+        if (failure != null) {
+            throw new UncheckedIOException(describeFailure());
         }
     }
 
@@ -113,6 +133,18 @@ final class AttemptSession {
         }
         updateCounters();
         session = null;
+    }
+
+    /** Allocates nothing, because {@code cause} may be an OutOfMemoryError. */
+    private synchronized void recordFailure(String message, Throwable cause) {
+        if (failure == null) {
+            failureMessage = message;
+            failure = cause;
+        }
+    }
+
+    private synchronized IOException describeFailure() {
+        return new IOException(failureMessage + ": " + failure, failure);
     }
 
     private void setCounter(SpongepoolCounter counter, long value) {

@@ -18,24 +18,20 @@ final class MergeConfiguration extends JobConf {
     private final SpillFileSystem fileSystem;
     private final int mergeFactor;
 
-    MergeConfiguration(JobConf job, SpillFileSystem fileSystem) {
+    MergeConfiguration(JobConf job, SpillFileSystem fileSystem, int mergeFactor) {
         super(job);
         this.job = job;
         this.fileSystem = fileSystem;
+        this.mergeFactor = mergeFactor;
         setClass("fs.file.impl", AttemptFileSystem.class, FileSystem.class);
         setBoolean("fs.file.impl.disable.cache", true);
         // This threshold defaults to the merge factor, and must keep its stock value.
         setIfUnset(MRJobConfig.REDUCE_MEMTOMEM_THRESHOLD, Integer.toString(MergeFactor.getStockFactor(job)));
-        mergeFactor = MergeFactor.chooseFactor(job, Runtime.getRuntime().maxMemory());
     }
 
     /** False for a task before its first spill, and after it has fallen back to local disk. */
     boolean isRedirected() {
         return fileSystem.hasSession();
-    }
-
-    int getRedirectedFactor() {
-        return mergeFactor;
     }
 
     @Override
@@ -45,7 +41,7 @@ final class MergeConfiguration extends JobConf {
                 : super.getInt(name, defaultValue);
     }
 
-    /** The merge must order keys as the sort did, whose comparator sees what the mapper sets after this copy is made. */
+    /** The merge must order keys as the sort did, whose comparator sees what job code sets after this copy is made. */
     @Override
     public RawComparator<?> getOutputKeyComparator() {
         return job.getOutputKeyComparator();

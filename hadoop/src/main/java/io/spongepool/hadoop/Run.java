@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** A sorted run in a spill file: written once, then read. Thread-safe; its streams are not. */
 final class Run {
     private final String name;
-    private final SpillFile file;
     private final AttemptSession session;
-    private @Nullable IOException writeFailure;
-    private boolean sealed;
+    private final String readFailureMessage;
+    private final String writeFailureMessage;
+    private final SpillFile file;
 
     /**
      * A map task reopens each run once per partition, where the previous partition ended. Reusing the reader keeps
@@ -21,19 +21,25 @@ final class Run {
      */
     private @Nullable RunReader idleReader;
 
-    Run(String name, SpillFile file, AttemptSession session) {
+    interface Action {
+        void run() throws IOException;
+    }
+
+    Run(String name, AttemptSession session) throws IOException {
         this.name = name;
-        this.file = file;
         this.session = session;
+        this.readFailureMessage =
+                "Cannot read spill " + name + " from Spongepool, so this attempt fails and a new one must recompute it";
+        this.writeFailureMessage = "Cannot write spill " + name + " to Spongepool";
+        this.file = session.runOperation(writeFailureMessage, session::createFile);
     }
 
     OutputStream openOutput() throws IOException {
-        return new RunOutputStream(this, file.openOutputStream());
+        return session.runOperation(writeFailureMessage, () -> new RunOutputStream(this, file.openOutputStream()));
     }
 
     synchronized FSInputStream openInput() throws IOException {
-        checkSealed();
-        RunReader reader = idleReader == null ? new RunReader(name, file, session) : idleReader;
+        RunReader reader = idleReader == null ? runRead(() -> new RunReader(this, name, file)) : idleReader;
         idleReader = null;
         reader.seek(0);
         return new RunInputStream(this, reader);
@@ -44,47 +50,43 @@ final class Run {
         idleReader = reader;
     }
 
-    synchronized long getLength() throws IOException {
-        checkSealed();
-        return file.length();
+    long getLength() throws IOException {
+        return runRead(file::length);
     }
 
+    /** A merge deletes each run at its end, so a failure interrupts the reducer's iteration as that of a read does. */
     synchronized void delete() throws IOException {
         closeIdleReader();
-        file.delete();
+        runAction(readFailureMessage, file::delete);
     }
 
-    synchronized void markSealed() {
-        sealed = true;
+    <T> T runRead(AttemptSession.Operation<T> operation) throws IOException {
+        return session.runOperation(readFailureMessage, operation);
     }
 
     /**
-     * Returns an Error, as Hadoop's local file system does: a fetcher would attribute an IOException to the map
-     * output that it copies, and have a healthy map task run again.
+     * Throws a failure as an Error, as Hadoop's local file system does: a fetcher would attribute an IOException to
+     * the map output that it copies, and have a healthy map task run again.
      */
-    synchronized IOError recordWriteFailure(IOException cause) {
-        if (writeFailure == null) {
-            writeFailure = cause;
+    void runWrite(Action action) {
+        try {
+            runAction(writeFailureMessage, action);
+        } catch (IOException e) {
+            throw new IOError(e);
         }
-        return new IOError(describeWriteFailure());
+    }
+
+    private void runAction(String messageOnFailure, Action action) throws IOException {
+        session.runOperation(messageOnFailure, () -> {
+            action.run();
+            return true;
+        });
     }
 
     private void closeIdleReader() throws IOException {
         if (idleReader != null) {
-            idleReader.close();
+            runAction(readFailureMessage, idleReader::close);
             idleReader = null;
         }
-    }
-
-    /** IFileOutputStream discards whatever close() throws, so the next use of the run must report it. */
-    private void checkSealed() throws IOException {
-        if (!sealed || writeFailure != null) {
-            throw describeWriteFailure();
-        }
-    }
-
-    private IOException describeWriteFailure() {
-        String reason = writeFailure == null ? "the output stream was not closed" : writeFailure.toString();
-        return new IOException("Cannot write spill " + name + " to Spongepool: " + reason, writeFailure);
     }
 }

@@ -41,12 +41,11 @@ final class RunOutputStream extends OutputStream {
             return;
         }
         closed = true;
-        try (output) {
-            output.write(buffer, 0, bufferedBytes);
-        } catch (IOException e) {
-            throw run.recordWriteFailure(e);
-        }
-        run.markSealed();
+        run.runWrite(() -> {
+            try (output) {
+                output.write(buffer, 0, bufferedBytes);
+            }
+        });
     }
 
     private void ensureCapacity() throws IOException {
@@ -55,11 +54,7 @@ final class RunOutputStream extends OutputStream {
         }
         if (bufferedBytes == BUFFER_BYTES) {
             bufferedBytes = 0;
-            try {
-                output.write(buffer);
-            } catch (IOException e) {
-                throw run.recordWriteFailure(e);
-            }
+            run.runWrite(() -> output.write(buffer));
         }
     }
 }

@@ -9,8 +9,8 @@ import java.io.IOException;
 final class RunReader {
     static final int BUFFER_BYTES = 64 * 1024;
 
+    private final Run run;
     private final String name;
-    private final AttemptSession session;
     private final SpillInputStream input;
     private final long fileLength;
     private final byte[] buffer;
@@ -18,9 +18,9 @@ final class RunReader {
     private long bufferEnd;
     private long position;
 
-    RunReader(String name, SpillFile file, AttemptSession session) throws IOException {
+    RunReader(Run run, String name, SpillFile file) throws IOException {
+        this.run = run;
         this.name = name;
-        this.session = session;
         this.fileLength = file.length();
         this.buffer = new byte[(int) Math.min(BUFFER_BYTES, fileLength)];
         this.input = file.openInputStream();
@@ -68,19 +68,16 @@ final class RunReader {
         }
         bufferStart = position;
         bufferEnd = bufferStart;
-        int count = (int) Math.min(buffer.length, fileLength - bufferStart);
-        try {
-            input.seek(bufferStart);
-            if (input.readNBytes(buffer, 0, count) != count) {
-                throw new EOFException("The file is shorter than " + fileLength + " bytes");
-            }
-        } catch (IOException e) {
-            throw session.recordReadFailure(new IOException(
-                    "Cannot read spill " + name + " from Spongepool at offset " + bufferStart
-                            + ", so this attempt fails and a new one must recompute it: " + e,
-                    e));
-        }
-        bufferEnd += count;
+        bufferEnd += run.runRead(this::readBlock);
         return true;
+    }
+
+    private int readBlock() throws IOException {
+        int count = (int) Math.min(buffer.length, fileLength - bufferStart);
+        input.seek(bufferStart);
+        if (input.readNBytes(buffer, 0, count) != count) {
+            throw new EOFException("The file is shorter than " + fileLength + " bytes");
+        }
+        return count;
     }
 }

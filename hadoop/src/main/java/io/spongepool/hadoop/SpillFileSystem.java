@@ -57,7 +57,7 @@ final class SpillFileSystem extends RawLocalFileSystem {
         if (!overwrite && exists(path)) {
             throw new FileAlreadyExistsException("Spill " + path + " already exists");
         }
-        Run run = new Run(path.getName(), session.createFile(), session);
+        Run run = new Run(path.getName(), session);
         putRun(path, run);
         return new FSDataOutputStream(run.openOutput(), null);
     }

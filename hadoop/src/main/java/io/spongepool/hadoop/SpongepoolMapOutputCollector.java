@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K, V> {
     private @Nullable AttemptSession session;
-    private @Nullable SpillPaths paths;
+    private @Nullable Runnable flushPreparation;
 
     @Override
     public void init(MapOutputCollector.Context context) throws IOException, ClassNotFoundException {
@@ -22,13 +22,20 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
         JobConf job = context.getJobConf();
         session = new AttemptSession(context.getMapTask().getTaskID(), job, context.getReporter());
         SpillFileSystem fileSystem = new SpillFileSystem(session, job);
-        paths = new SpillPaths(context.getMapTask().getMapOutputFile(), session, fileSystem);
+        SpillPaths paths = new SpillPaths(context.getMapTask().getMapOutputFile(), session, fileSystem);
+        int mergeFactor = MergeFactor.chooseFactor(job, Runtime.getRuntime().maxMemory());
         try {
-            // Only the last assignment redirects anything, so a missing field leaves stock behavior.
-            setBufferField("job", new MergeConfiguration(job, fileSystem));
-            setBufferField("rfs", fileSystem);
-            setBufferField("mapOutputFile", paths);
-        } catch (ReflectiveOperationException e) {
+            Field jobField = getBufferField("job");
+            Field fileSystemField = getBufferField("rfs");
+            Field pathsField = getBufferField("mapOutputFile");
+            setField(fileSystemField, fileSystem);
+            setField(pathsField, paths);
+            flushPreparation = () -> {
+                // An earlier copy would hide the properties that the mapper sets from serializers.
+                setField(jobField, new MergeConfiguration(job, fileSystem, mergeFactor));
+                paths.startFlush();
+            };
+        } catch (NoSuchFieldException e) {
             session.recordFallback(e);
         }
     }
@@ -36,12 +43,12 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
     @Override
     public void flush() throws IOException, ClassNotFoundException, InterruptedException {
         try {
-            if (paths != null) {
-                paths.startFlush();
+            if (flushPreparation != null) {
+                flushPreparation.run();
             }
             super.flush();
             if (session != null) {
-                session.checkReadFailure();
+                session.checkFailure();
             }
         } finally {
             // Hadoop does not call close() after a failed flush().
@@ -58,9 +65,17 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
     }
 
     /** MapOutputBuffer has no extension point for its file system or its paths. */
-    private void setBufferField(String name, Object value) throws ReflectiveOperationException {
+    private static Field getBufferField(String name) throws NoSuchFieldException {
         Field field = MapOutputBuffer.class.getDeclaredField(name);
         field.setAccessible(true);
-        field.set(this, value);
+        return field;
+    }
+
+    private void setField(Field field, Object value) {
+        try {
+            field.set(this, value);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot set " + field, e);
+        }
     }
 }

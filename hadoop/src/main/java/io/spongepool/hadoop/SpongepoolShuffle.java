@@ -33,7 +33,9 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
         SpillFileSystem fileSystem = new SpillFileSystem(session, context.getJobConf());
         LocalFileSystem localFileSystem = new LocalFileSystem(fileSystem);
         localFileSystem.setConf(context.getJobConf());
-        MergeConfiguration configuration = new MergeConfiguration(context.getJobConf(), fileSystem);
+        int mergeFactor = MergeFactor.chooseFactor(
+                context.getJobConf(), Runtime.getRuntime().maxMemory());
+        MergeConfiguration configuration = new MergeConfiguration(context.getJobConf(), fileSystem, mergeFactor);
         MergeManagerImpl<K, V> manager = new MergeManagerImpl<K, V>(
                 context.getReduceId(),
                 configuration,
@@ -49,7 +51,7 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
                 this,
                 context.getMergePhase(),
                 new SpillPaths(context.getMapOutputFile(), session, fileSystem));
-        session.setOpenListener(() -> factorFields.setFactor(manager, configuration.getRedirectedFactor()));
+        session.setOpenListener(() -> factorFields.setFactor(manager, mergeFactor));
         return manager;
     }
 
@@ -64,12 +66,15 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
 
     @Override
     public void close() {
-        if (reaper != null) {
-            reaper.closeSession();
-        }
-        super.close();
-        if (session != null) {
-            session.checkReadFailure();
+        try {
+            if (session != null) {
+                session.checkFailure();
+            }
+        } finally {
+            if (reaper != null) {
+                reaper.closeSession();
+            }
+            super.close();
         }
     }
 }

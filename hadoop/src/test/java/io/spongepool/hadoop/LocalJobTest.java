@@ -136,10 +136,12 @@ class LocalJobTest {
     }
 
     @Test
-    void mergesWithTheComparatorConfigurationOfTheSort() throws Exception {
+    void passesMapperPropertiesToComparatorAndSerializer() throws Exception {
         corpus = Corpus.generateSkewed(directory.resolve("input"), 3000);
         HadoopProcess job = runJob(
                 MAP_PLUGIN,
+                "-Dmapreduce.job.combine.class=org.apache.hadoop.mapreduce.lib.reduce.IntSumReducer",
+                "-Dio.serializations=" + WordCountJob.MapperConfiguredSerialization.class.getName(),
                 "-Dmapreduce.job.output.key.comparator.class="
                         + WordCountJob.MapperConfiguredComparator.class.getName());
 
@@ -295,17 +297,41 @@ class LocalJobTest {
 
     @Test
     void failsAttemptWhenTheClusterIsFull() throws Exception {
-        try (LocalCluster cluster = Fixtures.configureCluster(directory)
-                .nodeCount(1)
-                .diskBytes(16 * MIB)
-                .start()) {
-            socket = cluster.getNode(0).getSocket();
+        try (LocalCluster cluster = startSmallCluster()) {
             HadoopProcess job = startJob(REDUCE_PLUGIN);
 
             job.waitForExit(1);
             assertThat(job.readLog()).contains("Cannot write spill map_", "CapacityExceededException");
             Fixtures.waitUntilEmpty(cluster);
         }
+    }
+
+    @Test
+    void failsAttemptWhenMapperIgnoresWriteFailure() throws Exception {
+        // The mapper's own thread spills both records. The first exceeds the node's capacity and the client's buffers,
+        // so it fails before Hadoop counts its run. The second then replaces that run, and fits.
+        corpus = Corpus.writeFiles(
+                directory.resolve("input"), List.of(List.of("x".repeat(44 << 20), "y".repeat(1 << 20))));
+        try (LocalCluster cluster = startSmallCluster()) {
+            HadoopProcess job = startJob(
+                    MAP_PLUGIN,
+                    "-Dmapreduce.input.fileinputformat.split.minsize=" + 64 * MIB,
+                    "-D" + WordCountJob.IGNORE_EXCEPTIONS + "=true");
+
+            job.waitForExit(1);
+            assertThat(job.readLog()).contains("Cannot write spill spill0.out", "CapacityExceededException");
+            Fixtures.waitUntilEmpty(cluster);
+        }
+    }
+
+    /** Starts one node with 8 MiB of disk and no pool, and selects it for later jobs. */
+    private LocalCluster startSmallCluster() throws IOException {
+        LocalCluster cluster = Fixtures.configureCluster(directory)
+                .nodeCount(1)
+                .diskBytes(8 * MIB)
+                .start();
+        socket = cluster.getNode(0).getSocket();
+        return cluster;
     }
 
     /**

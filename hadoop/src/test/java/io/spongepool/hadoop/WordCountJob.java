@@ -2,12 +2,16 @@ package io.spongepool.hadoop;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.IntWritable;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.io.Writable;
 import org.apache.hadoop.io.WritableComparator;
+import org.apache.hadoop.io.serializer.Serializer;
+import org.apache.hadoop.io.serializer.WritableSerialization;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
@@ -24,7 +28,7 @@ public final class WordCountJob extends Configured implements Tool {
     /** Followed by a task type, names the directory of a {@link TaskBarrier}. */
     static final String BARRIER_PREFIX = "test.barrier.";
 
-    /** If true, a reducer that gets an exception ends as if it had succeeded. */
+    /** If true, a mapper skips a line after any Throwable, and a reducer ends normally after an exception. */
     static final String IGNORE_EXCEPTIONS = "test.ignore-exceptions";
 
     /** Each mapper sets this property in its task's configuration. */
@@ -80,6 +84,17 @@ public final class WordCountJob extends Configured implements Tool {
         }
 
         @Override
+        public void map(Object offset, Text line, Context context) throws IOException, InterruptedException {
+            try {
+                super.map(offset, line, context);
+            } catch (Throwable e) {
+                if (!context.getConfiguration().getBoolean(IGNORE_EXCEPTIONS, false)) {
+                    throw e;
+                }
+            }
+        }
+
+        @Override
         protected void cleanup(Context context) throws IOException, InterruptedException {
             awaitBarrier(context);
         }
@@ -97,6 +112,31 @@ public final class WordCountJob extends Configured implements Tool {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** Writes counts as zero unless its configuration has the property that the mapper sets. */
+    public static final class MapperConfiguredSerialization extends WritableSerialization {
+        @Override
+        public Serializer<Writable> getSerializer(Class<Writable> type) {
+            Serializer<Writable> delegate = super.getSerializer(type);
+            return new Serializer<>() {
+                @Override
+                public void open(OutputStream output) throws IOException {
+                    delegate.open(output);
+                }
+
+                @Override
+                public void serialize(Writable value) throws IOException {
+                    boolean zeroed = value instanceof IntWritable && !getConf().getBoolean(MAPPER_STARTED, false);
+                    delegate.serialize(zeroed ? new IntWritable(0) : value);
+                }
+
+                @Override
+                public void close() throws IOException {
+                    delegate.close();
+                }
+            };
         }
     }
 
