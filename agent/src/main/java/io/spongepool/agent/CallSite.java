@@ -5,13 +5,14 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
- * A call in an engine class that is replaced by a call to a static hook. No replacement adds a branch or a local
- * variable, so the class's stack map frames stay valid.
+ * A point at which an engine class is rewritten to call a static hook. No rewrite adds a branch or a local variable, so
+ * the class's stack map frames stay valid.
  *
- * @param target the called method, as {@code owner.name(arguments)result} in class file notation
+ * @param target the called or entered method, as {@code owner.name(arguments)result} in class file notation
  * @param hook the static method, in the same notation
+ * @param callerName a substring of the enclosing method's name, which thus also matches its Scala lambdas
  */
-public record CallSite(Kind kind, String target, String hook) {
+public record CallSite(Kind kind, String target, String hook, String callerName) {
     private static final String STREAM_HOOKS = "io/spongepool/agent/StreamHooks.";
 
     public static final CallSite OPEN_INPUT = new CallSite(
@@ -38,13 +39,30 @@ public record CallSite(Kind kind, String target, String hook) {
         /** As {@link #REPLACE}, and the hook also takes the enclosing instance method's only, boolean parameter. */
         REPLACE_WITH_CALLER_FLAG,
         /** The hook takes the constructor's arguments and returns the object. */
-        REPLACE_CONSTRUCTOR
+        REPLACE_CONSTRUCTOR,
+        /** The call stays. The hook takes its result and returns the one to use. */
+        FILTER_RESULT,
+        /** The target is a method of the class itself, and first calls the hook, which has no arguments or result. */
+        METHOD_ENTRY
+    }
+
+    /** Creates a site that matches in every method. */
+    public CallSite(Kind kind, String target, String hook) {
+        this(kind, target, hook, "");
+    }
+
+    boolean matchesCall(String calledMethod, String enclosingMethodName) {
+        return kind != Kind.METHOD_ENTRY && target.equals(calledMethod) && enclosingMethodName.contains(callerName);
+    }
+
+    boolean matchesEntry(String enteredMethod) {
+        return kind == Kind.METHOD_ENTRY && target.equals(enteredMethod);
     }
 
     boolean acceptsCaller(int access, String descriptor) {
         boolean isInstanceMethod = (access & Opcodes.ACC_STATIC) == 0;
         return switch (kind) {
-            case REPLACE, REPLACE_CONSTRUCTOR -> true;
+            case REPLACE, REPLACE_CONSTRUCTOR, FILTER_RESULT, METHOD_ENTRY -> true;
             case REPLACE_WITH_CALLER -> isInstanceMethod;
             case REPLACE_WITH_CALLER_FLAG -> isInstanceMethod && descriptor.startsWith("(Z)");
         };

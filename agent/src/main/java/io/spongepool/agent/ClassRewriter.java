@@ -2,7 +2,6 @@ package io.spongepool.agent;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -10,7 +9,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
-/** Replaces the call sites of one class, and checks that the class reaches files in no other way. */
+/** Rewrites the sites of one class, and checks that it reaches spill files in no other way. */
 final class ClassRewriter extends ClassVisitor {
     /** The methods of {@code File} that {@link RedirectedFile} overrides, or whose result is only logged. */
     private static final Set<String> SUPPORTED_FILE_METHODS =
@@ -25,7 +24,7 @@ final class ClassRewriter extends ClassVisitor {
         super(Opcodes.ASM9, writer);
         this.plan = plan;
         this.className = className;
-        this.sites = Objects.requireNonNull(plan.sitesByClass().get(className));
+        this.sites = plan.getSites(className);
         for (CallSite site : sites) {
             missingTargets.add(site.target());
         }
@@ -42,14 +41,15 @@ final class ClassRewriter extends ClassVisitor {
         ClassRewriter rewriter = new ClassRewriter(plan, reader.getClassName(), writer);
         reader.accept(rewriter, 0);
         if (!rewriter.missingTargets.isEmpty()) {
-            throw rewriter.createMismatch("does not call " + rewriter.missingTargets.get(0));
+            throw rewriter.createMismatch("lacks the expected use of " + rewriter.missingTargets.get(0));
         }
         return writer.toByteArray();
     }
 
     @Override
     public MethodVisitor visitMethod(int access, String name, String descriptor, String signature, String[] thrown) {
-        return new MethodRewriter(super.visitMethod(access, name, descriptor, signature, thrown), access, descriptor);
+        return new MethodRewriter(
+                super.visitMethod(access, name, descriptor, signature, thrown), access, name, descriptor);
     }
 
     private IllegalArgumentException createMismatch(String difference) {
@@ -69,7 +69,8 @@ final class ClassRewriter extends ClassVisitor {
                 ? !SUPPORTED_FILE_METHODS.contains(name)
                 : descriptor.lastIndexOf("Ljava/io/File;", descriptor.indexOf(')')) >= 0;
         if (usesFile
-                && !plan.sitesByClass().containsKey(owner)
+                && plan.handlesSpillFiles(className)
+                && !plan.handlesSpillFiles(owner)
                 && !plan.allowedFileCalls().contains(owner + "." + name)) {
             throw createMismatch("has an unexpected file access through " + owner + "." + name);
         }
@@ -77,24 +78,39 @@ final class ClassRewriter extends ClassVisitor {
 
     private final class MethodRewriter extends MethodVisitor {
         private final int callerAccess;
+        private final String callerName;
         private final String callerDescriptor;
 
-        MethodRewriter(MethodVisitor next, int callerAccess, String callerDescriptor) {
+        MethodRewriter(MethodVisitor next, int callerAccess, String callerName, String callerDescriptor) {
             super(Opcodes.ASM9, next);
             this.callerAccess = callerAccess;
+            this.callerName = callerName;
             this.callerDescriptor = callerDescriptor;
+        }
+
+        @Override
+        public void visitCode() {
+            super.visitCode();
+            String method = className + "." + callerName + callerDescriptor;
+            for (CallSite site : sites) {
+                if (site.matchesEntry(method)) {
+                    applySite(site);
+                }
+            }
         }
 
         @Override
         public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
             String target = owner + "." + name + descriptor;
             for (CallSite site : sites) {
-                if (site.target().equals(target)) {
+                if (site.matchesCall(target, callerName)) {
                     if (!site.acceptsCaller(callerAccess, callerDescriptor)) {
                         throw createMismatch("calls " + target + " from an unexpected method " + callerDescriptor);
                     }
-                    site.emitHookCall(mv);
-                    missingTargets.remove(target);
+                    if (site.kind() == CallSite.Kind.FILTER_RESULT) {
+                        super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+                    }
+                    applySite(site);
                     return;
                 }
             }
@@ -113,6 +129,11 @@ final class ClassRewriter extends ClassVisitor {
         public void visitMaxs(int maxStack, int maxLocals) {
             // A constructor's hook adds its result and one copy of it.
             super.visitMaxs(maxStack + 2, maxLocals);
+        }
+
+        private void applySite(CallSite site) {
+            site.emitHookCall(mv);
+            missingTargets.remove(site.target());
         }
     }
 }

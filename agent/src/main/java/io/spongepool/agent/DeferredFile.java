@@ -84,11 +84,12 @@ final class DeferredFile extends File {
         /** Leaves the file on local disk if Spongepool is unavailable or the copy fails. */
         private void migrateContent() throws IOException {
             // The path differs, because deleting a RedirectedFile also deletes the local file at its path.
-            File redirected =
+            RedirectedFile redirected =
                     store.createFile(new File(getPath() + ".migrated")).orElse(null);
             if (redirected == null) {
                 return;
             }
+            redirected.setRecoverable(true);
             FileOutputStream redirectedOutput = StreamHooks.openOutputStream(redirected);
             // Files.copy and FileInputStream.transferTo would write through the channel on newer JDKs.
             try (InputStream input = Files.newInputStream(toPath())) {
@@ -101,6 +102,7 @@ final class DeferredFile extends File {
                 redirected.delete();
                 return;
             }
+            redirected.setRecoverable(false);
             output.close();
             output = redirectedOutput;
             target = redirected;

@@ -19,6 +19,7 @@ public final class RedirectedFile extends File {
     private final SpillOutputStream output;
     private volatile long length;
     private volatile boolean isDeleted;
+    private volatile boolean isRecoverable;
     private boolean isSealed;
     /** Engines log and ignore a failed close, so the failure is thrown again when they read. */
     private @Nullable IOException writeFailure;
@@ -69,6 +70,11 @@ public final class RedirectedFile extends File {
             LOGGER.warn("Spongepool could not delete spill file {}; it is freed when the task ends", getName(), e);
             return false;
         }
+    }
+
+    /** Sets whether the writer still has all of the content elsewhere, so that a failed write loses no data. */
+    public void setRecoverable(boolean isRecoverable) {
+        this.isRecoverable = isRecoverable;
     }
 
     synchronized void appendBytes(byte[] bytes, int offset, int count) throws IOException {
@@ -143,6 +149,10 @@ public final class RedirectedFile extends File {
         store.switchToLocalDisk(cause);
         // Pig drops a file that it could not write without deleting it.
         delete();
-        return describeFailure("write", cause);
+        IOException failure = describeFailure("write", cause);
+        if (!isRecoverable) {
+            store.recordFailure(failure);
+        }
+        return failure;
     }
 }

@@ -5,6 +5,7 @@ import io.spongepool.client.SpillStatistics;
 import java.io.File;
 import java.io.IOError;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -24,10 +25,11 @@ public final class SpillStore implements AutoCloseable {
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong sealedFileCount = new AtomicLong();
     private final AtomicLong deferredBytes = new AtomicLong();
+    private final AtomicLong failureCount = new AtomicLong();
     private @Nullable SpillSession session;
     private boolean usesLocalDisk;
     private volatile boolean isClosed;
-    private volatile @Nullable IOException readFailure;
+    private volatile @Nullable IOException latestFailure;
 
     /**
      * Creates a store without contacting the node.
@@ -41,7 +43,7 @@ public final class SpillStore implements AutoCloseable {
     }
 
     /** Returns the file to use instead of {@code localFile}, or nothing if the spill must go to local disk. */
-    public synchronized Optional<File> createFile(File localFile) {
+    public synchronized Optional<RedirectedFile> createFile(File localFile) {
         if (usesLocalDisk || isClosed) {
             return Optional.empty();
         }
@@ -87,21 +89,31 @@ public final class SpillStore implements AutoCloseable {
                 + " ms; " + statistics.writtenBytes());
     }
 
-    /** Throws the latest read failure again, in case the task's code has ignored it. */
-    public void checkReadFailure() throws IOException {
-        IOException failure = readFailure;
+    /** Throws if spilled data was lost. Call this before output is published: job code may have ignored the failure. */
+    public void checkFailure() {
+        IOException failure = latestFailure;
         if (failure != null) {
-            throw failure;
+            throw new UncheckedIOException(failure.getMessage(), failure);
         }
+    }
+
+    /** Returns how often the store has reported lost data, for tasks that share it. */
+    public long getFailureCount() {
+        return failureCount.get();
     }
 
     String getTaskName() {
         return taskName;
     }
 
+    void recordFailure(IOException failure) {
+        latestFailure = failure;
+        failureCount.incrementAndGet();
+    }
+
     /** Records {@code failure} and always throws it, as the store's {@link ReadFailureType}. */
     IOException throwReadFailure(IOException failure) throws IOException {
-        readFailure = failure;
+        recordFailure(failure);
         if (readFailureType == ReadFailureType.IO_ERROR) {
             throw new IOError(failure);
         }

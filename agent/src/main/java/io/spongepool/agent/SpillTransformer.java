@@ -6,7 +6,6 @@ import java.io.PrintStream;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a plan completely or not at all: every class is checked when the first of them loads. Thread-safe. */
@@ -54,7 +53,7 @@ public final class SpillTransformer implements ClassFileTransformer {
             @Nullable Class<?> redefinedClass,
             @Nullable ProtectionDomain domain,
             byte[] classFile) {
-        if (className == null || !plan.sitesByClass().containsKey(className)) {
+        if (className == null || !plan.containsClass(className)) {
             return null;
         }
         if (!engineLoader.equals(loader)) {
@@ -66,7 +65,7 @@ public final class SpillTransformer implements ClassFileTransformer {
 
     private boolean tryLoadAllClasses() {
         try {
-            for (String className : plan.sitesByClass().keySet()) {
+            for (String className : plan.listClassNames()) {
                 Class.forName(className.replace('/', '.'), false, engineLoader);
             }
             return true;
@@ -90,7 +89,7 @@ public final class SpillTransformer implements ClassFileTransformer {
     }
 
     private void checkAllClasses() throws IOException {
-        for (String className : new TreeSet<>(plan.sitesByClass().keySet())) {
+        for (String className : plan.listClassNames()) {
             try (InputStream input = engineLoader.getResourceAsStream(className + ".class")) {
                 if (input == null) {
                     throw new IOException(className + " does not exist");

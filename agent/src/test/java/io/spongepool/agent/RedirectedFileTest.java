@@ -82,7 +82,18 @@ class RedirectedFileTest {
     void keepsDeferredFileLocalIfCopyExceedsCapacity() throws IOException {
         try (SpillStore store = createStore()) {
             verifyDeferredFile(store, DeferredFile.TASK_THRESHOLD_BYTES - 100_000_000, 110_000, false);
+            assertThat(store.getFailureCount()).isZero();
             assertThat(store.createFile(getLocalFile())).isEmpty();
+        }
+    }
+
+    @Test
+    void recordsWriteFailureOfDeferredFileAfterItsMigration() {
+        try (SpillStore store = createStore()) {
+            File file = new DeferredFile(getLocalFile(), store, new AtomicLong(DeferredFile.TASK_THRESHOLD_BYTES));
+
+            assertThatThrownBy(() -> writePayloads(file, 200_000)).isInstanceOf(IOException.class);
+            assertThatThrownBy(store::checkFailure).hasMessageContaining("CapacityExceededException");
         }
     }
 
@@ -114,6 +125,7 @@ class RedirectedFileTest {
             File file = store.createFile(getLocalFile()).orElseThrow();
 
             assertThatThrownBy(() -> writePayloads(file, 200_000)).hasMessageContaining("CapacityExceededException");
+            assertThatThrownBy(store::checkFailure).hasMessageContaining("Spongepool could not write spill file");
             assertThatThrownBy(() -> StreamHooks.openInputStream(file))
                     .isExactlyInstanceOf(IOException.class)
                     .hasMessageContaining("Spongepool could not write spill file");

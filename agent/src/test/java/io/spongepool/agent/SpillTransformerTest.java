@@ -33,8 +33,21 @@ class SpillTransformerTest {
 
     static Stream<Arguments> listMismatches() {
         return Stream.of(
+                arguments(
+                        READER,
+                        List.of(new CallSite(OPEN_INPUT.kind(), OPEN_INPUT.target(), OPEN_INPUT.hook(), "otherMethod")),
+                        "unexpected file access through java/io/FileInputStream.<init>"),
+                arguments(
+                        READER,
+                        List.of(
+                                OPEN_INPUT,
+                                new CallSite(CallSite.Kind.METHOD_ENTRY, READER + ".commit()V", "Hooks.check()V")),
+                        "lacks the expected use of " + READER + ".commit"),
                 arguments("missing/Reader", List.of(OPEN_INPUT), "missing/Reader does not exist"),
-                arguments(READER, List.of(OPEN_INPUT, OPEN_OUTPUT), "does not call java/io/FileOutputStream.<init>"),
+                arguments(
+                        READER,
+                        List.of(OPEN_INPUT, OPEN_OUTPUT),
+                        "lacks the expected use of java/io/FileOutputStream.<init>"),
                 arguments(
                         Type.getInternalName(ChangedReader.class),
                         List.of(OPEN_INPUT),
@@ -77,7 +90,8 @@ class SpillTransformerTest {
     }
 
     private SpillTransformer createTransformer(String reader, List<CallSite> readerSites) {
-        RewritePlan plan = new RewritePlan("Test", Map.of(WRITER, List.of(OPEN_OUTPUT), reader, readerSites), Set.of());
+        RewritePlan plan =
+                new RewritePlan("Test", Map.of(WRITER, List.of(OPEN_OUTPUT), reader, readerSites), Set.of(), Map.of());
         return new SpillTransformer(plan, LOADER, new PrintStream(warnings, true, ISO_8859_1));
     }
 

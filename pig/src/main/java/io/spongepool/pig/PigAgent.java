@@ -15,10 +15,23 @@ import org.jspecify.annotations.Nullable;
 /** The entry point of {@code -javaagent:spongepool-pig.jar[=SOCKET]}. */
 public final class PigAgent {
     private static final String DATA = "org/apache/pig/data/";
+    private static final String HOOKS = "io/spongepool/pig/PigHooks.";
+    private static final String COMMITTER =
+            "org/apache/pig/backend/hadoop/executionengine/mapReduceLayer/PigOutputCommitter";
+    private static final String CONTEXT_PARAMETER = "(Lorg/apache/hadoop/mapreduce/TaskAttemptContext;)";
+
+    private static final CallSite BEGIN_TASK = new CallSite(
+            CallSite.Kind.METHOD_ENTRY, COMMITTER + ".setupTask" + CONTEXT_PARAMETER + "V", HOOKS + "beginTask()V");
+    /** Unlike commitTask, Hadoop also calls this for a map whose only output is the shuffle. */
+    private static final CallSite CHECK_TASK = new CallSite(
+            CallSite.Kind.METHOD_ENTRY,
+            COMMITTER + ".needsTaskCommit" + CONTEXT_PARAMETER + "Z",
+            HOOKS + "checkTask()V");
+
     private static final CallSite CREATE_SPILL_FILE = new CallSite(
             CallSite.Kind.REPLACE_WITH_CALLER,
             "java/io/File.createTempFile(Ljava/lang/String;Ljava/lang/String;)Ljava/io/File;",
-            "io/spongepool/pig/PigHooks.createSpillFile(Ljava/lang/String;Ljava/lang/String;Ljava/lang/Object;)Ljava/io/File;");
+            HOOKS + "createSpillFile(Ljava/lang/String;Ljava/lang/String;Ljava/lang/Object;)Ljava/io/File;");
 
     private static final RewritePlan PLAN = new RewritePlan(
             "Pig",
@@ -32,7 +45,8 @@ public final class PigAgent {
                     DATA + "InternalDistinctBag$DistinctDataBagIterator", List.of(OPEN_INPUT),
                     DATA + "FileList", List.of()),
             // DefaultAbstractBag creates java.io.tmpdir with these.
-            Set.of("java/io/File.<init>", "java/io/File.mkdir"));
+            Set.of("java/io/File.<init>", "java/io/File.mkdir"),
+            Map.of(COMMITTER, List.of(BEGIN_TASK, CHECK_TASK)));
 
     private PigAgent() {}
 
@@ -43,6 +57,6 @@ public final class PigAgent {
 
     static boolean hasRewrittenIterator(Class<?> type) {
         String prefix = type.getName().replace('.', '/') + "$";
-        return PLAN.sitesByClass().keySet().stream().anyMatch(name -> name.startsWith(prefix));
+        return PLAN.spillSitesByClass().keySet().stream().anyMatch(name -> name.startsWith(prefix));
     }
 }

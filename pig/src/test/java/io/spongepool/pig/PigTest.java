@@ -67,14 +67,30 @@ class PigTest extends AbstractAgentTest {
     }
 
     @Test
+    void commitsNothingIfFunctionIgnoresReadError() throws IOException {
+        try (JobProcess job = startJob(getAgentOptions(), IgnoredFailureJob.class, "80000")) {
+            job.waitForBarrier();
+            eraseLentMemory();
+            job.releaseBarrier();
+
+            assertOnlyLaterQueryCommits(job, "Spongepool could not read spill file");
+        }
+    }
+
+    /** The bag's runs fit in the cluster, but their merged copy does not. */
+    @Test
+    void commitsNothingIfFunctionIgnoresFailedMerge() throws IOException {
+        try (LocalCluster smallCluster = startSmallCluster();
+                JobProcess job = startJob(getAgentOptions(smallCluster.getNode(0)), IgnoredFailureJob.class, "28000")) {
+            job.releaseBarrier();
+
+            assertOnlyLaterQueryCommits(job, "Spongepool could not write spill file");
+        }
+    }
+
+    @Test
     void continuesOnLocalDiskWhenTheClusterIsFull() throws IOException {
-        try (LocalCluster smallCluster = LocalCluster.builder(
-                                createJobDirectory().resolve("cluster"))
-                        .nodeCount(1)
-                        .memoryBytes(16L << 20)
-                        .diskBytes(16L << 20)
-                        .setting("staging.size", "16m")
-                        .start();
+        try (LocalCluster smallCluster = startSmallCluster();
                 JobProcess job = startJob(getAgentOptions(smallCluster.getNode(0)), CovarianceJob.class, ".")) {
             job.waitForBarrier();
             assertThat(smallCluster.getNode(0).getMetric("FILES")).isPositive();
@@ -115,6 +131,20 @@ class PigTest extends AbstractAgentTest {
     protected void assertOutcomeOfFailedAttempt(JobProcess job) throws IOException {
         assertThat(job.waitForExit()).isNotZero();
         assertThat(job.readValues("RESULT ")).isEmpty();
+    }
+
+    private LocalCluster startSmallCluster() throws IOException {
+        return LocalCluster.builder(createJobDirectory().resolve("cluster"))
+                .nodeCount(1)
+                .memoryBytes(16L << 20)
+                .diskBytes(16L << 20)
+                .setting("staging.size", "16m")
+                .start();
+    }
+
+    private static void assertOnlyLaterQueryCommits(JobProcess job, String expectedFailure) throws IOException {
+        assertThat(job.waitForResults()).containsExactly("FAILED []", "COMPLETED [1]");
+        assertThat(job.findLogLines("Ignored ")).singleElement().asString().contains(expectedFailure);
     }
 
     private JobProcess startGroupJob(List<String> jvmOptions, int hotPercent) throws IOException {

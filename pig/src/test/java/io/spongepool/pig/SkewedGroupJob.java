@@ -21,13 +21,7 @@ public final class SkewedGroupJob {
         String workDirectory = Path.of(arguments[0]).toRealPath().toString();
         Path input = Path.of(workDirectory, "sales.tsv");
         writeSales(input, Long.parseLong(arguments[1]), Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
-        Properties properties = new Properties();
-        properties.setProperty("hadoop.tmp.dir", workDirectory);
-        properties.setProperty("pig.temp.dir", workDirectory);
-        properties.setProperty("mapreduce.jobtracker.staging.root.dir", workDirectory);
-        properties.setProperty("exectype", "local");
-        properties.putAll(System.getProperties());
-        PigServer pig = new PigServer(properties);
+        PigServer pig = createPigServer(workDirectory);
         pig.registerQuery("""
                 DEFINE Digest io.spongepool.pig.DigestFunction('%s');
                 keys = LOAD '%s' AS (shop:int, id:long);
@@ -48,6 +42,16 @@ public final class SkewedGroupJob {
         }
         pig.shutdown();
         System.out.println("RESULT " + digest + " " + distinctCount);
+    }
+
+    static PigServer createPigServer(String workDirectory) throws IOException {
+        Properties properties = new Properties();
+        properties.setProperty("hadoop.tmp.dir", workDirectory);
+        properties.setProperty("pig.temp.dir", workDirectory);
+        properties.setProperty("mapreduce.jobtracker.staging.root.dir", workDirectory);
+        properties.setProperty("exectype", "local");
+        properties.putAll(System.getProperties());
+        return new PigServer(properties);
     }
 
     private static void writeSales(Path file, long rowCount, long seed, int hotPercent) throws IOException {

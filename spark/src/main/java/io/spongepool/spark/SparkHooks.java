@@ -15,12 +15,16 @@ import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskContext$;
 import org.apache.spark.io.NioBufferedFileInputStream;
+import org.apache.spark.shuffle.ShuffleWriter;
 import org.apache.spark.shuffle.api.SingleSpillShuffleMapOutputWriter;
 import org.apache.spark.storage.DiskBlockManager;
 import org.apache.spark.storage.TempLocalBlockId;
 import org.apache.spark.storage.TempShuffleBlockId;
 import org.jspecify.annotations.Nullable;
+import scala.Function2;
+import scala.Product2;
 import scala.Tuple2;
+import scala.collection.Iterator;
 
 /** Called by the classes that {@link SparkAgent} rewrites. It uses only methods that Spark 3.5 and 4 share. */
 public final class SparkHooks {
@@ -42,14 +46,37 @@ public final class SparkHooks {
     }
 
     /** Runs after all completion listeners, which may still read spills, whether the task succeeded or not. */
-    public static void endTask(TaskContext$ contexts) throws IOException {
+    public static void endTask(TaskContext$ contexts) {
         contexts.unset();
         TaskContext context = RUNNING_TASK.get();
         RUNNING_TASK.remove();
         SpillStore store = context == null ? null : STORES.remove(context);
         if (store != null) {
             store.close();
-            store.checkReadFailure();
+        }
+    }
+
+    /** The function can ignore a failure itself, so its result is checked too. */
+    public static Object runResultFunction(Function2<Object, Object, Object> function, Object context, Object rows) {
+        Object result = function.apply(context, checkRows((Iterator<?>) rows));
+        checkFailure();
+        return result;
+    }
+
+    public static <K, V> void writeShuffle(ShuffleWriter<K, V> writer, Iterator<Product2<K, V>> rows)
+            throws IOException {
+        writer.write(checkRows(rows));
+    }
+
+    public static <T> Iterator<T> checkRows(Iterator<T> rows) {
+        SpillStore store = findStore();
+        return store == null ? rows : new CheckedIterator<>(rows, store);
+    }
+
+    public static void checkFailure() {
+        SpillStore store = findStore();
+        if (store != null) {
+            store.checkFailure();
         }
     }
 
@@ -100,8 +127,7 @@ public final class SparkHooks {
 
     private static <T> Tuple2<T, File> redirectBlock(Tuple2<T, File> block) {
         SpillStore store = findStore();
-        return store == null
-                ? block
-                : new Tuple2<>(block._1(), store.createFile(block._2()).orElse(block._2()));
+        File file = store == null ? null : store.createFile(block._2()).orElse(null);
+        return file == null ? block : new Tuple2<>(block._1(), file);
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.launcher.JavaModuleOptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -170,14 +171,26 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
     }
 
     @Test
-    @Tag("long")
-    void retriesAttemptThatIgnoresLostData() throws IOException {
-        try (JobProcess job = startJob("barrier", getAgentOptions(), List.of("test.ignoreExceptions=true"))) {
+    void publishesNoOutputOfAttemptsThatIgnoreLostData() throws IOException {
+        List<String> settings = List.of(
+                "master=local-cluster[1," + IgnoredFailureJobs.JOB_COUNT + ",1536]",
+                // With these, output that an attempt has committed stays visible if it fails afterwards.
+                "shuffle.useOldFetchProtocol=true",
+                "hadoop.mapreduce.fileoutputcommitter.algorithm.version=2");
+        try (JobProcess job = startJob("ignored-failures", getAgentOptions(), settings)) {
             job.waitForBarrier();
-            eraseLentMemory();
+            // Unlike the loss of lenders, this also loses the spills that are still staged.
+            getOwner().kill();
+            FileUtils.deleteDirectory(getOwner().getMemoryDirectory().toFile());
+            getOwner().start();
             job.releaseBarrier();
 
-            assertOutcomeOfFailedAttempt(job);
+            assertThat(job.waitForResults().get(0).split(";", -1))
+                    .hasSize(IgnoredFailureJobs.JOB_COUNT)
+                    .allMatch(result -> result.endsWith("=[" + IgnoredFailureJobs.ROW_COUNT + "]"));
+            assertThat(job.findLogLines("Ignored after "))
+                    .hasSize(IgnoredFailureJobs.JOB_COUNT)
+                    .allMatch(line -> line.contains("Spongepool could not read"));
         }
     }
 

@@ -8,10 +8,10 @@ import io.spongepool.agent.Payloads;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDDLike;
@@ -32,10 +32,10 @@ public final class SparkJobs {
     private SparkJobs() {}
 
     /**
-     * Arguments: {@code operators|chained-operators|barrier|attempts BARRIER_DIRECTORY} or
+     * Arguments: {@code operators|chained-operators|barrier|attempts|ignored-failures BARRIER_DIRECTORY} or
      * {@code sort|shuffle-and-sort ROW_COUNT SEED}.
      */
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException, ExecutionException {
         SparkSession spark = SparkSession.builder().appName(arguments[0]).getOrCreate();
         AtomicLong spilledBytes = new AtomicLong();
         spark.sparkContext().addSparkListener(new SparkListener() {
@@ -46,7 +46,7 @@ public final class SparkJobs {
                 }
             }
         });
-        spark.udf().register("payload", (UDF1<Long, byte[]>) Payloads::generatePayload, DataTypes.BinaryType);
+        registerPayloadFunction(spark);
         String result;
         try {
             result = switch (arguments[0]) {
@@ -68,6 +68,7 @@ public final class SparkJobs {
                             !arguments[0].equals("sort"),
                             Long.parseLong(arguments[1]),
                             Long.parseLong(arguments[2]));
+                case "ignored-failures" -> new IgnoredFailureJobs(spark, arguments[1]).runJobs();
                 case "large-shuffle" -> runLargeShuffle(spark);
                 default -> throw new IllegalArgumentException("Unknown job " + arguments[0]);
             };
@@ -76,6 +77,16 @@ public final class SparkJobs {
         }
         System.out.println("diskBytesSpilled " + spilledBytes);
         System.out.println("RESULT " + result);
+    }
+
+    static void registerPayloadFunction(SparkSession spark) {
+        spark.udf().register("payload", (UDF1<Long, byte[]>) Payloads::generatePayload, DataTypes.BinaryType);
+    }
+
+    static Dataset<Row> sortPayloads(SparkSession spark, long rowCount) {
+        return spark.range(0, rowCount, 1, 1)
+                .selectExpr("payload(id)", "id")
+                .sortWithinPartitions(col("id").desc());
     }
 
     private static List<Long> runSqlOperators(SparkSession spark) {
@@ -161,11 +172,7 @@ public final class SparkJobs {
     }
 
     private static String runSingleTaskSort(SparkSession spark, VoidFunction<Integer> afterSort) {
-        return computePayloadDigest(
-                spark.range(0, BARRIER_JOB_ROWS, 1, 1)
-                        .selectExpr("payload(id)", "id")
-                        .sortWithinPartitions(col("id").desc()),
-                afterSort);
+        return computePayloadDigest(sortPayloads(spark, BARRIER_JOB_ROWS), afterSort);
     }
 
     /** Sorts each store's sales by time. One store has 90% of them. */
@@ -188,16 +195,11 @@ public final class SparkJobs {
                         afterSort.call(TaskContext.get().attemptNumber());
                     }
                     long digest = 0;
-                    try {
-                        while (partition.hasNext()) {
-                            digest = Payloads.updateDigest(
-                                    digest, (byte[]) partition.next().get(0));
-                        }
-                    } catch (Exception e) {
-                        if (!SparkEnv.get().conf().getBoolean("spark.test.ignoreExceptions", false)) {
-                            throw e;
-                        }
+                    while (partition.hasNext()) {
+                        digest = Payloads.updateDigest(
+                                digest, (byte[]) partition.next().get(0));
                     }
+
                     return List.of(digest).iterator();
                 })
                 .reduce(Long::sum)

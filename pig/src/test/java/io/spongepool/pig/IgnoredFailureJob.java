@@ -1,0 +1,65 @@
+package io.spongepool.pig;
+
+import io.spongepool.agent.JobBarrier;
+import io.spongepool.agent.Payloads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.pig.EvalFunc;
+import org.apache.pig.PigServer;
+import org.apache.pig.backend.executionengine.ExecJob;
+import org.apache.pig.data.DataBag;
+import org.apache.pig.data.DataByteArray;
+import org.apache.pig.data.SortedDataBag;
+import org.apache.pig.data.Tuple;
+import org.apache.pig.data.TupleFactory;
+
+/** Runs a query whose UDF ignores any failure of a spilled bag, and then one with a single row in the same JVM. */
+public final class IgnoredFailureJob {
+    private IgnoredFailureJob() {}
+
+    /** The argument is the first bag's row count. The working directory has the barrier and the output. */
+    public static void main(String[] arguments) throws IOException {
+        Path directory = Path.of("").toRealPath();
+        PigServer pig = SkewedGroupJob.createPigServer(directory.toString());
+        for (String rowCount : List.of(arguments[0], "1")) {
+            Path input = Files.writeString(directory.resolve("input-" + rowCount), rowCount);
+            pig.registerQuery("""
+                    sizes = LOAD '%s' AS (row_count:int);
+                    counts = FOREACH sizes GENERATE %s(row_count);
+                    """.formatted(input, CountFunction.class.getName()));
+            Path output = directory.resolve("output-" + rowCount + "/part-m-00000");
+            ExecJob job = pig.store("counts", output.getParent().toString());
+            System.out.println("RESULT " + job.getStatus() + " "
+                    + (Files.exists(output) ? Files.readAllLines(output) : List.of()));
+        }
+        pig.shutdown();
+    }
+
+    /** Counts the tuples that it can read from a bag of over 100 runs, which Pig first merges into a new file. */
+    public static final class CountFunction extends EvalFunc<Integer> {
+        @Override
+        public Integer exec(Tuple arguments) throws IOException {
+            int rowCount = (Integer) arguments.get(0);
+            DataBag bag = new SortedDataBag(null);
+            for (int index = 1; index <= rowCount; index++) {
+                bag.add(TupleFactory.getInstance().newTuple(new DataByteArray(Payloads.generatePayload(index))));
+                if (index % 250 == 0) {
+                    bag.spill();
+                }
+            }
+            JobBarrier.awaitRelease(".");
+            int readCount = 0;
+            try {
+                for (Iterator<Tuple> tuples = bag.iterator(); tuples.hasNext(); readCount++) {
+                    tuples.next();
+                }
+            } catch (Throwable e) {
+                System.err.println("Ignored " + e.getClass().getName() + " caused by " + e.getCause());
+            }
+            return readCount;
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package io.spongepool.spark;
+
+import static java.util.Map.entry;
+
+import io.spongepool.agent.JobBarrier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.api.java.function.MapGroupsWithStateFunction;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.StreamingQueryException;
+import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.storage.StorageLevel;
+import org.apache.spark.util.LongAccumulator;
+
+/** One job for each way in which a task publishes output. Each counts spilled rows and ignores any failure. */
+final class IgnoredFailureJobs {
+    static final int JOB_COUNT = 9;
+    static final long ROW_COUNT = 30_000;
+
+    /** Counts down in the executor. */
+    private static final CountDownLatch UNSORTED_JOBS = new CountDownLatch(JOB_COUNT);
+
+    private final SparkSession spark;
+    private final String directory;
+
+    IgnoredFailureJobs(SparkSession spark, String directory) {
+        this.spark = spark;
+        this.directory = directory;
+    }
+
+    /** Returns {@code NAME=[COUNT];...} as each job published it. The barrier is reached when all jobs have spilled. */
+    String runJobs() throws InterruptedException, ExecutionException {
+        Map<String, Callable<List<Long>>> jobs = Map.ofEntries(
+                entry("accumulator", this::countIntoAccumulator),
+                entry("memory-cache", () -> createCountRdd().cache().collect()),
+                entry(
+                        "disk-cache",
+                        () -> createCountRdd().persist(StorageLevel.DISK_ONLY()).collect()),
+                entry("checkpoint", this::countIntoCheckpoint),
+                entry("shuffle", () -> createCountRdd().repartition(2).collect()),
+                entry("table", this::countIntoTable),
+                entry("external-sink", this::countIntoExternalSink),
+                entry("default-state", () -> countIntoState("HDFSBackedStateStoreProvider", "1.delta")),
+                entry("rocksdb-state", () -> countIntoState("RocksDBStateStoreProvider", "1.zip")));
+        ExecutorService threads = Executors.newCachedThreadPool();
+        CompletionService<String> results = new ExecutorCompletionService<>(threads);
+        jobs.forEach((name, job) -> results.submit(() -> name + "=" + job.call()));
+        threads.shutdown();
+        StringJoiner counts = new StringJoiner(";");
+        for (int index = 0; index < JOB_COUNT; index++) {
+            counts.add(results.take().get());
+        }
+        return counts.toString();
+    }
+
+    private List<Long> countIntoAccumulator() {
+        LongAccumulator count = spark.sparkContext().longAccumulator();
+        String barrierDirectory = directory;
+        sortRows().foreachPartition(rows -> count.add(countRows(rows, barrierDirectory)));
+        return List.of(count.sum());
+    }
+
+    private List<Long> countIntoCheckpoint() {
+        spark.sparkContext().setCheckpointDir(directory + "/checkpoints");
+        JavaRDD<Long> count = createCountRdd();
+        count.checkpoint();
+        // An action would compute the RDD once before the job that writes the checkpoint.
+        count.rdd().doCheckpoint();
+        return count.collect();
+    }
+
+    /** The count names the table's partition, so a retry does not overwrite a wrong one. */
+    private List<Long> countIntoTable() {
+        String path = directory + "/table";
+        spark.createDataset(createCountRdd().rdd(), Encoders.LONG())
+                .selectExpr("value", "value AS key")
+                .write()
+                .partitionBy("key")
+                .parquet(path);
+        return spark.read().parquet(path).select("value").as(Encoders.LONG()).collectAsList();
+    }
+
+    private List<Long> countIntoExternalSink() throws IOException {
+        String path = Files.createFile(Path.of(directory, "sink")).toString();
+        createCountRdd().foreach(count -> Files.writeString(Path.of(path), count + "\n", StandardOpenOption.APPEND));
+        return Files.readAllLines(Path.of(path)).stream().map(Long::valueOf).toList();
+    }
+
+    /** Returns a count of -1 if an earlier attempt has committed its state. */
+    @SuppressWarnings("deprecation") // No other trigger runs exactly one batch of this source on both versions.
+    private List<Long> countIntoState(String provider, String stateFileName)
+            throws TimeoutException, StreamingQueryException {
+        SparkSession session = spark.newSession();
+        SparkJobs.registerPayloadFunction(session);
+        session.conf().set("spark.sql.shuffle.partitions", "1");
+        session.conf().set("spark.sql.streaming.checkpointLocation", directory);
+        session.conf()
+                .set(
+                        "spark.sql.streaming.stateStore.providerClass",
+                        "org.apache.spark.sql.execution.streaming.state." + provider);
+        String barrierDirectory = directory;
+        String checkpointDirectory = directory + "/" + provider;
+        MapGroupsWithStateFunction<Long, Row, Long, Long> updateState = (key, rows, state) -> {
+            state.update(countRows(rows, barrierDirectory));
+            return Files.exists(Path.of(checkpointDirectory, "state/0/0", stateFileName)) ? -1 : state.get();
+        };
+        session.readStream()
+                .format("rate-micro-batch")
+                .option("rowsPerBatch", ROW_COUNT)
+                .option("numPartitions", 1)
+                .load()
+                .selectExpr("payload(value) AS payload")
+                .groupByKey((MapFunction<Row, Long>) row -> 0L, Encoders.LONG())
+                .mapGroupsWithState(updateState, Encoders.LONG(), Encoders.LONG())
+                .writeStream()
+                .format("memory")
+                .queryName(provider)
+                .outputMode("update")
+                .trigger(Trigger.Once())
+                .start()
+                .awaitTermination();
+        if (!Files.exists(Path.of(checkpointDirectory, "state/0/0", stateFileName))) {
+            throw new IllegalStateException(provider + " did not write " + stateFileName);
+        }
+        return session.table(provider).as(Encoders.LONG()).collectAsList();
+    }
+
+    private JavaRDD<Long> createCountRdd() {
+        String barrierDirectory = directory;
+        return sortRows()
+                .mapPartitions(
+                        rows -> List.of(countRows(rows, barrierDirectory)).iterator());
+    }
+
+    private JavaRDD<Row> sortRows() {
+        return SparkJobs.sortPayloads(spark, ROW_COUNT).javaRDD();
+    }
+
+    private static long countRows(Iterator<Row> rows, String barrierDirectory)
+            throws IOException, InterruptedException {
+        // hasNext() runs the sort.
+        if (rows.hasNext()) {
+            UNSORTED_JOBS.countDown();
+            UNSORTED_JOBS.await();
+            JobBarrier.awaitRelease(barrierDirectory);
+        }
+        long rowCount = 0;
+        try {
+            for (; rows.hasNext(); rowCount++) {
+                rows.next();
+            }
+        } catch (Throwable e) {
+            System.err.println("Ignored after " + rowCount + " rows: " + e);
+        }
+        return rowCount;
+    }
+}
