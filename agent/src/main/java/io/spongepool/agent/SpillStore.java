@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.SwitchPoint;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
 /** The spill files of one task attempt. Its session is opened on the first spill. Thread-safe. */
 public final class SpillStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpillStore.class);
+
+    /** Valid until any store fails. The JIT compiler treats it as a constant, so a check for each row is free. */
+    private static final SwitchPoint NO_FAILURES = new SwitchPoint();
 
     private final @Nullable String socket;
     private final String taskName;
@@ -91,7 +95,7 @@ public final class SpillStore implements AutoCloseable {
 
     /** Throws if spilled data was lost. Call this before output is published: job code may have ignored the failure. */
     public void checkFailure() {
-        IOException failure = latestFailure;
+        IOException failure = NO_FAILURES.hasBeenInvalidated() ? latestFailure : null;
         if (failure != null) {
             throw new UncheckedIOException(failure.getMessage(), failure);
         }
@@ -109,6 +113,7 @@ public final class SpillStore implements AutoCloseable {
     void recordFailure(IOException failure) {
         latestFailure = failure;
         failureCount.incrementAndGet();
+        SwitchPoint.invalidateAll(new SwitchPoint[] {NO_FAILURES});
     }
 
     /** Records {@code failure} and always throws it, as the store's {@link ReadFailureType}. */

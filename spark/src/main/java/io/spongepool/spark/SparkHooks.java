@@ -33,6 +33,8 @@ public final class SparkHooks {
     /** Task code can replace Spark's own thread-local context before the task ends. */
     private static final ThreadLocal<TaskContext> RUNNING_TASK = new ThreadLocal<>();
 
+    private static final CheckedIteratorFactory ITERATOR_FACTORY = new CheckedIteratorFactory();
+
     private SparkHooks() {}
 
     public static void beginTask(TaskContext$ contexts, TaskContext context) {
@@ -70,7 +72,7 @@ public final class SparkHooks {
 
     public static <T> Iterator<T> checkRows(Iterator<T> rows) {
         SpillStore store = findStore();
-        return store == null ? rows : new CheckedIterator<>(rows, store);
+        return store == null ? rows : ITERATOR_FACTORY.wrapIterator(rows, store);
     }
 
     public static void checkFailure() {
