@@ -16,7 +16,7 @@ Copying those classes would fork Hadoop's handling of codecs, encryption and com
 ## What the source showed
 
 - `IFileOutputStream.close()` discards whatever the underlying `close()` throws, and that call is Spongepool's
-  acknowledgment. A run therefore records its write failure and throws it on the next stat or open.
+  acknowledgment. The attempt therefore records its first spill failure and throws it from every later spill operation.
 - A fetcher attributes an `IOException` from its destination to the source map, which is then run again. Write failures
   are thrown as `IOError`, as Hadoop's local file system throws `FSError`.
 - A map's only spill is renamed with `java.io.File`. Leaving every `spill0.out` on disk would keep half of a two-spill map
@@ -30,6 +30,7 @@ Copying those classes would fork Hadoop's handling of codecs, encryption and com
 
 Read in 3.4.3. In 3.5.0, `MapTask`, `Merger`, `IFile`, `Shuffle`, `MergeManagerImpl` and `OnDiskMapOutput` differ only in
 the spill thread's superclass. Two assumptions were wrong, and a test showed a successful job with wrong output for each.
+Both fixes proved too narrow; [a later check](mapreduce-promise-check.md) generalized them.
 
 | Assumption | Finding |
 |---|---|
