@@ -28,6 +28,8 @@ public final class SparkAgent {
     private static final String BLOCK_MANAGER = SPARK + "storage/DiskBlockManager";
     private static final String TASK_CONTEXT = SPARK + "TaskContext";
     private static final String ITERATOR = "Lscala/collection/Iterator;";
+    private static final String COMPUTE_DESCRIPTOR = "(L" + SPARK + "Partition;L" + TASK_CONTEXT + ";)" + ITERATOR;
+    private static final String CHECK_ROWS = HOOKS + "checkRows(" + ITERATOR + ")" + ITERATOR;
     private static final String STATE = SPARK + "sql/execution/streaming/state/";
     private static final String SINGLE_SPILL_WRITER = SPARK + "shuffle/api/SingleSpillShuffleMapOutputWriter";
 
@@ -37,19 +39,14 @@ public final class SparkAgent {
             HOOKS + "beginTask(L" + TASK_CONTEXT + "$;L" + TASK_CONTEXT + ";)V");
     private static final CallSite END_TASK =
             new CallSite(REPLACE, TASK_CONTEXT + "$.unset()V", HOOKS + "endTask(L" + TASK_CONTEXT + "$;)V");
-    private static final CallSite RUN_RESULT_FUNCTION = new CallSite(
-            REPLACE,
-            "scala/Function2.apply(Ljava/lang/Object;Ljava/lang/Object;)Ljava/lang/Object;",
-            HOOKS + "runResultFunction(Lscala/Function2;Ljava/lang/Object;Ljava/lang/Object;)Ljava/lang/Object;");
+    private static final CallSite COMPUTE_ACTION_INPUT =
+            new CallSite(FILTER_RESULT, SPARK + "rdd/RDD.iterator" + COMPUTE_DESCRIPTOR, CHECK_ROWS);
     private static final CallSite WRITE_SHUFFLE = new CallSite(
             REPLACE,
             SPARK + "shuffle/ShuffleWriter.write(" + ITERATOR + ")V",
             HOOKS + "writeShuffle(L" + SPARK + "shuffle/ShuffleWriter;" + ITERATOR + ")V");
     private static final CallSite COMPUTE_CACHED_BLOCK = new CallSite(
-            FILTER_RESULT,
-            SPARK + "rdd/RDD.computeOrReadCheckpoint(L" + SPARK + "Partition;L" + TASK_CONTEXT + ";)" + ITERATOR,
-            HOOKS + "checkRows(" + ITERATOR + ")" + ITERATOR,
-            "getOrCompute");
+            FILTER_RESULT, SPARK + "rdd/RDD.computeOrReadCheckpoint" + COMPUTE_DESCRIPTOR, CHECK_ROWS, "getOrCompute");
     private static final CallSite CREATE_LOCAL_BLOCK = new CallSite(
             REPLACE,
             BLOCK_MANAGER + ".createTempLocalBlock()Lscala/Tuple2;",
@@ -121,7 +118,7 @@ public final class SparkAgent {
     private static Map<String, List<CallSite>> listTaskSites() {
         Map<String, List<CallSite>> sites = new HashMap<>();
         sites.put(SPARK + "scheduler/Task", List.of(BEGIN_TASK, END_TASK));
-        sites.put(SPARK + "scheduler/ResultTask", List.of(RUN_RESULT_FUNCTION));
+        sites.put(SPARK + "scheduler/ResultTask", List.of(COMPUTE_ACTION_INPUT));
         sites.put(SPARK + "shuffle/ShuffleWriteProcessor", List.of(WRITE_SHUFFLE));
         sites.put(SPARK + "rdd/RDD", List.of(COMPUTE_CACHED_BLOCK));
         // File writes and state stores commit in the middle of a task's chain of iterators.

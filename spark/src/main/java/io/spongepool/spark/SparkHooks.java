@@ -21,7 +21,6 @@ import org.apache.spark.storage.DiskBlockManager;
 import org.apache.spark.storage.TempLocalBlockId;
 import org.apache.spark.storage.TempShuffleBlockId;
 import org.jspecify.annotations.Nullable;
-import scala.Function2;
 import scala.Product2;
 import scala.Tuple2;
 import scala.collection.Iterator;
@@ -55,14 +54,9 @@ public final class SparkHooks {
         SpillStore store = context == null ? null : STORES.remove(context);
         if (store != null) {
             store.close();
+            // The action's function and the listeners are downstream of every other check.
+            store.checkFailure();
         }
-    }
-
-    /** The function can ignore a failure itself, so its result is checked too. */
-    public static Object runResultFunction(Function2<Object, Object, Object> function, Object context, Object rows) {
-        Object result = function.apply(context, checkRows((Iterator<?>) rows));
-        checkFailure();
-        return result;
     }
 
     public static <K, V> void writeShuffle(ShuffleWriter<K, V> writer, Iterator<Product2<K, V>> rows)

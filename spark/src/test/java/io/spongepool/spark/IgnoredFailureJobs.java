@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.MapGroupsWithStateFunction;
@@ -29,6 +30,7 @@ import org.apache.spark.sql.streaming.StreamingQueryException;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.util.LongAccumulator;
+import org.apache.spark.util.TaskCompletionListener;
 
 /** One job for each way in which a task publishes output. Each counts spilled rows and ignores any failure. */
 final class IgnoredFailureJobs {
@@ -71,10 +73,13 @@ final class IgnoredFailureJobs {
         return counts.toString();
     }
 
+    /** Counts in a completion listener, which is the last job code that a task runs. */
     private List<Long> countIntoAccumulator() {
         LongAccumulator count = spark.sparkContext().longAccumulator();
         String barrierDirectory = directory;
-        sortRows().foreachPartition(rows -> count.add(countRows(rows, barrierDirectory)));
+        sortRows()
+                .foreachPartition(rows -> TaskContext.get().addTaskCompletionListener((TaskCompletionListener)
+                        context -> count.add(countRows(rows, barrierDirectory))));
         return List.of(count.sum());
     }
 
@@ -154,13 +159,10 @@ final class IgnoredFailureJobs {
         return SparkJobs.sortPayloads(spark, ROW_COUNT).javaRDD();
     }
 
-    private static long countRows(Iterator<Row> rows, String barrierDirectory)
-            throws IOException, InterruptedException {
+    private static long countRows(Iterator<Row> rows, String barrierDirectory) {
         // hasNext() runs the sort.
         if (rows.hasNext()) {
-            UNSORTED_JOBS.countDown();
-            UNSORTED_JOBS.await();
-            JobBarrier.awaitRelease(barrierDirectory);
+            awaitBarrier(barrierDirectory);
         }
         long rowCount = 0;
         try {
@@ -171,5 +173,15 @@ final class IgnoredFailureJobs {
             System.err.println("Ignored after " + rowCount + " rows: " + e);
         }
         return rowCount;
+    }
+
+    private static void awaitBarrier(String barrierDirectory) {
+        UNSORTED_JOBS.countDown();
+        try {
+            UNSORTED_JOBS.await();
+            JobBarrier.awaitRelease(barrierDirectory);
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }
