@@ -22,7 +22,7 @@ public final class RedirectedFile extends File {
     private volatile boolean isRecoverable;
     private boolean isSealed;
     /** Engines log and ignore a failed close, so the failure is thrown again when they read. */
-    private @Nullable IOException writeFailure;
+    private @Nullable Throwable writeFailure;
     /** Spark reopens a file for each batch of records. Reusing the stream keeps what it has prefetched. */
     private @Nullable SpillInputStream idleInput;
 
@@ -81,7 +81,7 @@ public final class RedirectedFile extends File {
         checkWriteFailure();
         try {
             output.write(bytes, offset, count);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             throw recordWriteFailure(e);
         }
         length += count;
@@ -94,7 +94,7 @@ public final class RedirectedFile extends File {
         }
         try {
             output.close();
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             throw recordWriteFailure(e);
         }
         isSealed = true;
@@ -110,7 +110,7 @@ public final class RedirectedFile extends File {
         idleInput = null;
         try {
             return input != null ? input : content.openInputStream();
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             throw throwReadFailure("open", e);
         }
     }
@@ -123,7 +123,7 @@ public final class RedirectedFile extends File {
         }
     }
 
-    IOException throwReadFailure(String failedOperation, IOException cause) throws IOException {
+    IOException throwReadFailure(String failedOperation, Throwable cause) throws IOException {
         throw store.throwReadFailure(describeFailure(failedOperation, cause));
     }
 
@@ -131,7 +131,7 @@ public final class RedirectedFile extends File {
      * The result is never an {@code EOFException}, which both engines take as the normal end of a spill file. It does
      * not refer to {@code cause}, because a Spark driver without the agent could not deserialize that.
      */
-    IOException describeFailure(String operation, IOException cause) {
+    IOException describeFailure(String operation, Throwable cause) {
         IOException failure = new IOException("Spongepool could not " + operation + " spill file " + getName() + " of "
                 + store.getTaskName() + ": " + cause);
         failure.setStackTrace(cause.getStackTrace());
@@ -144,7 +144,7 @@ public final class RedirectedFile extends File {
         }
     }
 
-    private IOException recordWriteFailure(IOException cause) {
+    private IOException recordWriteFailure(Throwable cause) {
         writeFailure = cause;
         store.switchToLocalDisk(cause);
         // Pig drops a file that it could not write without deleting it.

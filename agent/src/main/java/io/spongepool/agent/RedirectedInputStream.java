@@ -131,7 +131,7 @@ final class RedirectedInputStream extends FileInputStream {
                 input.seek(start);
             }
             return input.read(bytes, offset, count);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             if (isClosed || !file.exists()) {
                 // No data is lost: Spark closes and deletes spills while its read-ahead threads still read them.
                 throw file.describeFailure("read", e);

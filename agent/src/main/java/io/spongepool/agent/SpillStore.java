@@ -135,7 +135,7 @@ public final class SpillStore implements AutoCloseable {
     }
 
     /** Sends all later spills to local disk. Otherwise Pig would retry a failed spill for every added tuple. */
-    synchronized void switchToLocalDisk(IOException cause) {
+    synchronized void switchToLocalDisk(Throwable cause) {
         if (!usesLocalDisk) {
             usesLocalDisk = true;
             LOGGER.warn("Spongepool is unavailable, so {} spills to local disk: {}", taskName, cause.toString());

@@ -134,6 +134,23 @@ class RedirectedFileTest {
         }
     }
 
+    @Test
+    void recordsUncheckedFailuresOfReadsAndWrites() throws IOException {
+        try (SpillStore store = createStore()) {
+            File file = store.createFile(getLocalFile()).orElseThrow();
+            writePayloads(file, 1);
+            try (FileInputStream input = StreamHooks.openInputStream(file)) {
+                assertThatThrownBy(() -> input.read(new byte[1], 0, 2)).hasMessageContaining("could not read");
+            }
+            OutputStream output = StreamHooks.openOutputStream(
+                    store.createFile(getLocalFile()).orElseThrow());
+            assertThatThrownBy(() -> output.write(new byte[1], 0, 2)).hasMessageContaining("could not write");
+
+            assertThat(store.getFailureCount()).isEqualTo(2);
+            assertThatThrownBy(store::checkFailure).hasMessageContaining("IndexOutOfBoundsException");
+        }
+    }
+
     private SpillStore createStore() {
         return new SpillStore(cluster.getNode(0).getSocket().toString(), "test task", ReadFailureType.IO_EXCEPTION);
     }
