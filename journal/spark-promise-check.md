@@ -33,7 +33,7 @@ PySpark 3.5.5, 4.0.1 and 4.1.2 ran on loopback, with a standalone master and two
 | With no node, or a paused one, a task uses local disk and warns once | Yes (4.1.2). One task of the comparison did so during a restart of its node |
 | A Spark version that does not match disables the agent with one line | Yes, at the start-up of 3.0 |
 | "Spill (disk)" counts bytes in Spongepool | Except for the spills of Python workers and of job threads, which it includes although they are on local disk |
-| Every spill to local disk is documented | **No**: see the third failure |
+| Every spill to local disk is documented | Yes, in samples of Spark's local directories every 0.25 s |
 
 On e2a8b01 with equal settings, "Spill (disk)" equalled stock Spark's to the MiB in all 21 PySpark jobs that spilled and
 were not cancelled or aborted. On be5700c, six jobs gave equal results under faults on Java 21 with the external shuffle
@@ -45,7 +45,7 @@ service, and a job whose local node never returned was correct after a retry on 
 |---|---|---|
 | e2a8b01 | 6 of 21 data loss jobs counted about 137,000 of 600,000 rows: every cache and checkpoint case | Already known; fixed in 5688319 |
 | 5688319 | A completion listener that caught the read failure counted about 47,000 of 600,000 rows, and its task succeeded. That commit had removed the check at the end of the task | Fixed in e554125 |
-| 2868d96 | If job code reads its partition on its own thread, which has no `TaskContext`, the sort spills to local disk without a warning. The result is correct | Not on the Spark page at that commit |
+| e2a8b01 | If job code reads its partition on its own thread, which has no `TaskContext`, the sort spills to local disk without a warning. The result is correct | Documented in 3c51d9e |
 
 Two jobs of the check were themselves wrong and were removed. One with thousands of tiny window spills ran out of heap
 on stock Spark too. One waited for a speculative attempt, which Spark did not start on the only host, so speculation is
