@@ -1,8 +1,6 @@
 package io.spongepool.hadoop;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
-import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapred.MapOutputCollector;
 import org.apache.hadoop.mapred.MapTask.MapOutputBuffer;
 import org.jspecify.annotations.Nullable;
@@ -14,27 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K, V> {
     private @Nullable AttemptSession session;
-    private @Nullable Runnable flushPreparation;
+    private @Nullable MapBufferRedirector redirector;
 
     @Override
     public void init(MapOutputCollector.Context context) throws IOException, ClassNotFoundException {
         super.init(context);
-        JobConf job = context.getJobConf();
-        session = new AttemptSession(context.getMapTask().getTaskID(), job, context.getReporter());
-        SpillFileSystem fileSystem = new SpillFileSystem(session, job);
-        SpillPaths paths = new SpillPaths(context.getMapTask().getMapOutputFile(), session, fileSystem);
-        int mergeFactor = MergeFactor.chooseFactor(job, Runtime.getRuntime().maxMemory());
+        session = new AttemptSession(context.getMapTask().getTaskID(), context.getJobConf(), context.getReporter());
         try {
-            Field jobField = getBufferField("job");
-            Field fileSystemField = getBufferField("rfs");
-            Field pathsField = getBufferField("mapOutputFile");
-            setField(fileSystemField, fileSystem);
-            setField(pathsField, paths);
-            flushPreparation = () -> {
-                // An earlier copy would hide the properties that the mapper sets from serializers.
-                setField(jobField, new MergeConfiguration(job, fileSystem, mergeFactor));
-                paths.startFlush();
-            };
+            redirector = new MapBufferRedirector(this, context, session);
+            redirector.redirectPaths();
         } catch (NoSuchFieldException e) {
             session.recordFallback(e);
         }
@@ -43,8 +29,8 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
     @Override
     public void flush() throws IOException, ClassNotFoundException, InterruptedException {
         try {
-            if (flushPreparation != null) {
-                flushPreparation.run();
+            if (redirector != null) {
+                redirector.startFlush();
             }
             super.flush();
             if (session != null) {
@@ -62,20 +48,5 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
             session.close();
         }
         super.close();
-    }
-
-    /** MapOutputBuffer has no extension point for its file system or its paths. */
-    private static Field getBufferField(String name) throws NoSuchFieldException {
-        Field field = MapOutputBuffer.class.getDeclaredField(name);
-        field.setAccessible(true);
-        return field;
-    }
-
-    private void setField(Field field, Object value) {
-        try {
-            field.set(this, value);
-        } catch (IllegalAccessException e) {
-            throw new LinkageError("Cannot set " + field, e);
-        }
     }
 }
