@@ -71,3 +71,23 @@ The memory-to-memory merge could not be compared: the job fails with `Reach the 
 3. **Pig committed after a UDF caught the `IOError` of a lost bag.** In the loss mode, 3 of 11 scripts gave wrong output.
    A first series found none, because few faults fell between a spill and its read; the UDF now waits 7 s before it reads.
    Commit 5688319 checks for failures in Pig's output committer.
+
+## Repeat of the map side on commit d413582
+
+That commit redirects a map's file system when its session opens, which the spill thread can do after `flush()` has
+started. A review against `MapTask` and the jobs below found no defect. A new temporary driver ran each job on the local
+runner, with the stock collector and with the plugin on four node processes, and compared SHA-256 digests of the output.
+The owner had no pool, the sort buffer had 1 MiB, and every mapper caught `Throwable`. YARN was not repeated.
+
+| Series | Equal output | Failed | Wrong output |
+|---|---|---|---|
+| Maps with 0, 1, 2 and many spills, and with a 3 MB record first, last, in the middle or alone | 10 | 0 | 0 |
+| 48 maps per job, of 6,550 to 7,400 records; the first spill starts at about 6,554 | 5 | 0 | 0 |
+| 5 lender kills and 5 owner restarts during jobs that each spilled 1.9 GiB | 3 | 0 | 0 |
+| All lenders' memory erased before the flush | 0 | 8 | 0 |
+| Full cluster | 0 | 5 | 0 |
+
+The first two series varied `spongepool.merge.factor=2`, a combiner, Snappy, encryption, index files on disk and an absent
+node; the first also used `MultithreadedMapper`. In the second, 44 of 132 sessions opened after the flush had started.
+Lost data surfaced only in the flush, so mappers caught failures only in the full cluster. Every failed job logged the
+spill's name and committed no output. No session, file or chunk remained after any job.
