@@ -46,6 +46,39 @@ opened at its start, because `MergeManagerImpl` fixes its merge factor in its co
 at the first spill, and then sets that factor by reflection. In 352 rotations of stock, old and new on 7 cores, at a load
 average of 6 to 270, the old plugins cost +2.5% ± 1.4% and the new ones +0.4% ± 1.5%.
 
+That result did not hold on an idle VM: 2868d96 cost +3.4% ± 1.3% (200 pairs), although timers showed only 15 ms in the
+plugins' own code. The mean times at which Hadoop's classes load put another 28 ms in the maps' final writes. These series
+ran as four lanes of 8 cores on one idle machine:
+
+| Design | Hadoop |
+|---|---|
+| Every map gets the plugin's file system and a copy of the configuration (2868d96) | +2.5% ± 1.2% (157 pairs); +1.2% ± 1.3% (148) |
+| The file system only when the session opens | +1.8% ± 1.3% (137) |
+| The configuration too, and no lambdas in the collector (chosen, d413582) | +0.4% ± 1.0% (267) |
+
+The intervals overlap, and the cause of the 28 ms is unconfirmed. Three alternating runs of both commits on a contended host
+gave medians of +2.0% and +0.4%, with intervals of 4 to 8 points. On idle VMs, d413582 cost +0.7% ± 0.7% (573 pairs).
+
+## Job timings on 8-core VMs
+
+Each invocation had its own VM, which was slow to touch new memory. The code is 11d8edb, and 6ef0efa for `wide-shuffle`.
+The larger cuts in the docs come from another machine, not from faster adapters: three alternating `idle-disk` runs of
+e2a8b01 and 2868d96 there had medians of 20.4 and 21.2 s (Hadoop), 35.1 and 31.6 s (Spark), and 38.6 and 36.1 s (Pig), with
+overlapping ranges.
+
+| Variant | Stock, s | Spongepool, s | Stock on a RAM disk, s | Cut in run time, % |
+|---|---|---|---|---|
+| Hadoop `idle-disk` | 57.8, 53.2, 55.4 | 28.8, 22.7, 22.8 | 31.8, 25.1, 34.2 | 50, 57, 59 |
+| Hadoop `busy-disk` | 78.5, 77.0, 76.4 | 34.8, 33.7, 31.0 | 42.0, 44.3, 42.4 | 56, 56, 59 |
+| Hadoop `contended-disk` | 170.4, 158.6, 169.5 | 26.8, 28.0, 39.8 | 34.1, 35.9, 50.2 | 84, 82, 77 |
+| Spark `idle-disk` | 111.0, 107.2, 106.7 | 51.6, 43.7, 48.3 | 70.6, 67.8, 71.8 | 53, 59, 55 |
+| Spark `busy-disk` | 114.7, 107.1, 103.9 | 43.7, 39.3, 43.9 | 61.9, 57.5, 60.9 | 62, 63, 58 |
+| Spark `contended-disk` | 140.9, 139.1, 148.1 | 39.9, 42.3, 55.4 | 54.8, 65.6, 78.0 | 72, 70, 63 |
+| Spark `wide-shuffle` | 235.7, 228.9, 245.8 | 155.4, 148.9, 152.2 | 64.4, 63.3, 67.9 | 34, 35, 38 |
+| Pig `idle-disk` | 94.0, 90.8, 91.4 | 47.4, 46.5, 43.6 | 65.8, 67.8, 67.8 | 50, 49, 52 |
+| Pig `busy-disk` | 158.2, 150.3, 152.0 | 61.2, 61.0, 59.3 | 89.6, 93.0, 91.6 | 61, 59, 61 |
+| Pig `contended-disk` | 844.3, 973.1 | 48.3, 76.7 | 76.2, 98.0 | 94, 92 |
+
 ## First job timings
 
 One run each of `idle-disk` at a reduced size, at a load average of 50 to 75, so these are rough.
@@ -67,7 +100,7 @@ Read in Spark 4.3.0 and Pig 0.18.0. For Spark 3.5.10 the sites that create spill
 | Assumption | Finding |
 |---|---|
 | An `IOException` from a bag's file fails Pig's attempt | **Wrong.** UDFs iterate bags, and the built-in `COV` and `COR` return null after any exception, so lost data became a null result. Pig's reads now throw `IOError` |
-| The same would suit Spark | No. `ReadAheadInputStream` rethrows an `Error` to the uncaught exception handler. Spark gets an `IOException`, as from a disk, and again at the end of a task that ignored it. That is after the task has committed files or cached blocks |
+| The same would suit Spark | No. `ReadAheadInputStream` rethrows an `Error` to the uncaught exception handler. Spark gets an `IOException`, as from a disk, and again at the end of a task that ignored it. That proved [too late](ignored-spill-failures.md) |
 | A shutdown hook can log Pig's totals | **Wrong** on YARN: `YarnChild` calls `LogManager.shutdown()` first. The line now goes to standard error |
 | A failed spill loses no tuple | Holds. Bags clear their contents after `close()`. `InternalCachedBag` and `preMerge` ignore a failed `close()`, and the next open reports it |
 | Only classes in the plan touch spill files | One more does: `UnsafeSorterBoundedSpillMerger`. It calls only `exists`, `delete` and `getAbsolutePath`, and a test enables it |
