@@ -191,6 +191,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
             assertThat(job.findLogLines("Ignored after "))
                     .hasSize(IgnoredFailureJobs.JOB_COUNT)
                     .allMatch(line -> line.contains("Spongepool could not read"));
+            assertThat(job.findLogLines("Lost task 0.0")).anyMatch(line -> line.contains("Spongepool could not read"));
         }
     }
 
