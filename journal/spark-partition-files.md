@@ -30,3 +30,18 @@ task continues on disk if no node answers or the copy fails.
 
 The job still takes 2.2 to 2.4 times as long as on a RAM disk (64.4, 63.3 and 67.9 s). The final shuffle output must
 outlive its task, so it stays on the disk, which needs 53 s to write it and 53 s to read it.
+
+## Jobs that were slower than stock
+
+[A check](spark-promise-check.md) without a disk limit found two slower jobs. Similar ones ran once on the testbed of the
+`spark` scenario (2868d96), with two or three repetitions in one JVM:
+
+| Job | Stock, s | Spongepool, s | RAM disk, s |
+|---|---|---|---|
+| Four maps each write 440 MiB to 200 partitions | 40.5, 39.5 | 30.2, 28.6 | 4.0, 3.3 |
+| Cartesian product, 40 reads of a 1.3 MB spill | 3.8, 0.6, 0.5 | 4.4, 0.6, 0.6 | 3.8, 0.6, 0.3 |
+| Cartesian product, 20 reads of a 62 MB spill | 5.8, 5.2, 4.8 | 7.7, 5.6, 5.4 | 6.0, 4.8, 5.2 |
+
+The shuffle gains on a limited disk, and the link explains the 2 s for which each map was blocked, so the thresholds stay.
+The products' spills fit in the page cache, and their tasks were blocked for 0.1 to 0.4 s, so no client cache was built.
+A product with 3,000 reads failed on all three stores, probably because Spark keeps every reader until the task ends.

@@ -34,6 +34,7 @@ final class MapBufferRedirector implements Runnable {
     }
 
     void redirectPaths() {
+        // Not a lambda, which every map would have to link at its start (journal/engine-agents.md).
         session.setOpenListener(this);
         setField(pathsField, paths);
     }
