@@ -31,6 +31,8 @@
   <properties>
     <maven.compiler.source>17</maven.compiler.source>
     <maven.compiler.target>17</maven.compiler.target>
+    <!-- A module that runs in a user's JVM sets maven.compiler.release to 8. Its tests are still Java 17. -->
+    <maven.compiler.testRelease>17</maven.compiler.testRelease>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Modules that applications depend on set this to false. -->
     <skip.sources.and.javadoc>true</skip.sources.and.javadoc>

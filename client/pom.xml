@@ -11,6 +11,7 @@
   <description>JDK-only client for spill files</description>
 
   <properties>
+    <maven.compiler.release>8</maven.compiler.release>
     <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
   </properties>
 

@@ -11,6 +11,7 @@
   <description>Wire format between a client and its node</description>
 
   <properties>
+    <maven.compiler.release>8</maven.compiler.release>
     <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
   </properties>
 </project>

@@ -5,7 +5,7 @@ import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** Fills one file's buffers with checksummed blocks and sends them as appends. Guarded by the session's lock. */
@@ -19,7 +19,7 @@ final class AppendPipeline implements BufferPool.Holder {
     private final SpillFile file;
     private final SpillSession session;
     private final NodeConnection connection;
-    private final CRC32C checksum = new CRC32C();
+    private final CRC32 checksum = new CRC32();
     private @Nullable TransferBuffer currentBuffer;
     private long submittedOffset;
     private long bufferEndOffset;
@@ -41,7 +41,8 @@ final class AppendPipeline implements BufferPool.Holder {
         for (int endIndex = index + length; index < endIndex; ) {
             ByteBuffer target = awaitBuffer(endIndex - index);
             int count = Math.min(endIndex - index, BlockFormat.getRemainingPayloadBytes(file.endOffset));
-            target.put(getBufferedBytes(), array, index, count);
+            target.position(getBufferedBytes());
+            target.put(array, index, count);
             checksum.update(array, index, count);
             index += count;
             advanceOffset(target, count);
@@ -54,8 +55,10 @@ final class AppendPipeline implements BufferPool.Holder {
         for (int limit = source.limit(); source.hasRemaining(); ) {
             ByteBuffer target = awaitBuffer(source.remaining());
             int count = Math.min(source.remaining(), BlockFormat.getRemainingPayloadBytes(file.endOffset));
-            target.put(getBufferedBytes(), source, source.position(), count);
-            checksum.update(source.limit(source.position() + count));
+            source.limit(source.position() + count);
+            target.position(getBufferedBytes());
+            target.put(source.duplicate());
+            checksum.update(source);
             source.limit(limit);
             advanceOffset(target, count);
         }

@@ -2,10 +2,10 @@ package io.spongepool.client;
 
 import io.spongepool.protocol.SessionId;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 
 /**
- * The layout of a file as the node stores it: blocks of payload followed by a CRC32C over the session id, file id,
+ * The layout of a file as the node stores it: blocks of payload followed by a CRC32 over the session id, file id,
  * block offset and payload. A partial last block has no trailer; its checksum stays in the client. A <i>position</i>
  * counts payload bytes and an <i>offset</i> counts stored bytes.
  */
@@ -33,10 +33,10 @@ final class BlockFormat {
     }
 
     /** Resets {@code checksum} to cover the identity of the block at {@code offset}. */
-    void startChecksum(CRC32C checksum, long fileId, long offset) {
+    void startChecksum(CRC32 checksum, long fileId, long offset) {
         checksum.reset();
         checksum.update(identity.putLong(2 * Long.BYTES, fileId)
                 .putLong(3 * Long.BYTES, offset)
-                .clear());
+                .array());
     }
 }

@@ -1,5 +1,6 @@
 package io.spongepool.client;
 
+import io.spongepool.protocol.Buffers;
 import io.spongepool.protocol.ProtocolLimits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -88,7 +89,7 @@ final class BufferPool {
             return null;
         }
         TransferBuffer buffer = sharedArea != null && offset + size <= sharedArea.capacity()
-                ? new TransferBuffer(this, offset, sharedArea.slice(offset, size), true)
+                ? new TransferBuffer(this, offset, Buffers.sliceRange(sharedArea, offset, size), true)
                 : new TransferBuffer(this, offset, slicePrivateMemory(offset, size), false);
         usedUnits.set(startUnit, startUnit + unitCount);
         buffers.add(buffer);
@@ -110,8 +111,10 @@ final class BufferPool {
 
     void moveToPrivateMemory(TransferBuffer buffer) {
         if (buffer.shared) {
-            buffer.bytes = slicePrivateMemory(buffer.poolOffset, buffer.capacity)
-                    .put(0, buffer.bytes, 0, buffer.accessibleBytes);
+            ByteBuffer target = slicePrivateMemory(buffer.poolOffset, buffer.capacity);
+            target.put(Buffers.sliceRange(buffer.bytes, 0, buffer.accessibleBytes))
+                    .clear();
+            buffer.bytes = target;
             buffer.shared = false;
         }
     }
@@ -150,6 +153,6 @@ final class BufferPool {
             segment = DirectMemory.allocateSegment();
             segments[offset / SEGMENT_BYTES] = segment;
         }
-        return segment.slice(offset % SEGMENT_BYTES, size);
+        return Buffers.sliceRange(segment, offset % SEGMENT_BYTES, size);
     }
 }

@@ -11,6 +11,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** Off-heap memory that is freed at once: an executor can open thousands of sessions between two garbage collections. */
 final class DirectMemory {
@@ -81,8 +83,8 @@ final class DirectMemory {
             instance.setAccessible(true);
             unsafeClass.getMethod("invokeCleaner", ByteBuffer.class).invoke(instance.get(null), buffer);
         } catch (ReflectiveOperationException e) {
-            System.getLogger(DirectMemory.class.getName())
-                    .log(System.Logger.Level.DEBUG, "A direct buffer is left to the garbage collector", e);
+            Logger.getLogger(DirectMemory.class.getName())
+                    .log(Level.FINE, "A direct buffer is left to the garbage collector", e);
         }
     }
 }

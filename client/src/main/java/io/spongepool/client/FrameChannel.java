@@ -2,6 +2,7 @@ package io.spongepool.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.protocol.Buffers;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
@@ -10,9 +11,10 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.net.ProtocolFamily;
+import java.net.SocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
@@ -45,10 +47,9 @@ final class FrameChannel implements Closeable {
     private final SelectionKey key;
     private final Listener listener;
     private final Queue<Request> unsentRequests = new ArrayDeque<>();
-    private final ByteBuffer input = ByteBuffer.allocate(INPUT_BYTES).flip();
-    private final ByteBuffer outputHeaders = ByteBuffer.allocate(OUTPUT_BYTES)
-            .put(ProtocolVersion.encodePreamble())
-            .flip();
+    private final ByteBuffer input = Buffers.flipBuffer(ByteBuffer.allocate(INPUT_BYTES));
+    private final ByteBuffer outputHeaders =
+            Buffers.flipBuffer(ByteBuffer.allocate(OUTPUT_BYTES).put(ProtocolVersion.encodePreamble()));
     private ByteBuffer outputBody = Request.EMPTY_BODY;
     private int unsentTransferBytes;
     private boolean negotiated;
@@ -57,11 +58,21 @@ final class FrameChannel implements Closeable {
 
     FrameChannel(Path socket, Selector selector, Listener listener) throws IOException {
         this.listener = listener;
-        channel = SocketChannel.open(StandardProtocolFamily.UNIX);
+        SocketAddress address;
+        try {
+            address = (SocketAddress) Class.forName("java.net.UnixDomainSocketAddress")
+                    .getMethod("of", Path.class)
+                    .invoke(null, socket);
+            channel = (SocketChannel) SocketChannel.class
+                    .getMethod("open", ProtocolFamily.class)
+                    .invoke(null, StandardProtocolFamily.valueOf("UNIX"));
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("Cannot open a Unix socket: " + e, e);
+        }
         try {
             channel.configureBlocking(false);
             channel.setOption(StandardSocketOptions.SO_SNDBUF, ProtocolLimits.MAX_TRANSFER_BYTES);
-            if (!channel.connect(UnixDomainSocketAddress.of(socket)) && !channel.finishConnect()) {
+            if (!channel.connect(address) && !channel.finishConnect()) {
                 throw new IOException("The socket's backlog is full");
             }
             key = channel.register(selector, SelectionKey.OP_READ);
@@ -102,7 +113,8 @@ final class FrameChannel implements Closeable {
                     ? channel.write(new ByteBuffer[] {outputHeaders, outputBody})
                     : channel.write(outputHeaders);
             if (count == 0) {
-                if ((key.interestOpsOr(SelectionKey.OP_WRITE) & SelectionKey.OP_WRITE) == 0) {
+                if ((key.interestOps() & SelectionKey.OP_WRITE) == 0) {
+                    key.interestOps(SelectionKey.OP_READ | SelectionKey.OP_WRITE);
                     key.selector().wakeup();
                 }
                 return;
@@ -131,12 +143,12 @@ final class FrameChannel implements Closeable {
                 inputHeader = header;
             }
             int bufferedBytes = Math.min(input.remaining(), inputBody.remaining());
-            inputBody.put(input.slice(input.position(), bufferedBytes));
+            inputBody.put(Buffers.sliceRange(input, input.position(), bufferedBytes));
             input.position(input.position() + bufferedBytes);
             if (inputBody.hasRemaining()) {
                 break;
             }
-            ByteBuffer body = inputBody.isDirect() ? Request.EMPTY_BODY : inputBody.flip();
+            ByteBuffer body = inputBody.isDirect() ? Request.EMPTY_BODY : Buffers.flipBuffer(inputBody);
             inputHeader = null;
             inputBody = Request.EMPTY_BODY;
             listener.onReply(header, body);
@@ -162,7 +174,7 @@ final class FrameChannel implements Closeable {
         }
         // The node answers on the socket when its tmpfs has no room for more of the read area.
         buffer.pool.moveToPrivateMemory(buffer);
-        return buffer.bytes.slice(0, expectedLength);
+        return Buffers.sliceRange(buffer.bytes, 0, expectedLength);
     }
 
     @Override

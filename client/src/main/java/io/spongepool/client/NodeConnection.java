@@ -23,6 +23,8 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,7 +221,7 @@ final class NodeConnection implements FrameChannel.Listener {
         if (error != null
                 && (request == null
                         || request.type == MessageType.ATTACH_SESSION
-                        || error.code() == ErrorCode.UNKNOWN_SESSION)) {
+                        || error.code == ErrorCode.UNKNOWN_SESSION)) {
             terminate(error);
         } else if (request == null) {
             throw new ProtocolException("Received a reply to unknown request " + header.requestId());
@@ -413,8 +415,7 @@ final class NodeConnection implements FrameChannel.Listener {
         try {
             resource.close();
         } catch (IOException e) {
-            System.getLogger(NodeConnection.class.getName())
-                    .log(System.Logger.Level.DEBUG, "Cannot close a descriptor", e);
+            Logger.getLogger(NodeConnection.class.getName()).log(Level.FINE, "Cannot close a descriptor", e);
         }
     }
 }

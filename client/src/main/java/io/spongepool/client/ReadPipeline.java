@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 
 /** Fetches and verifies consecutive ranges of a file ahead of one input stream. Guarded by the session's lock. */
 final class ReadPipeline implements BufferPool.Holder {
@@ -19,7 +19,7 @@ final class ReadPipeline implements BufferPool.Holder {
     private final SpillFile file;
     private final SpillSession session;
     private final NodeConnection connection;
-    private final CRC32C checksum = new CRC32C();
+    private final CRC32 checksum = new CRC32();
 
     /** Consecutive ranges that start at block boundaries. */
     private final Deque<ReadRequest> reads = new ArrayDeque<>(MAX_DEPTH);
@@ -45,7 +45,8 @@ final class ReadPipeline implements BufferPool.Holder {
             read = awaitVerifiedBlock(blockOffset, BlockFormat.toOffset(BlockFormat.toPosition(offset) + length));
         }
         int count = Math.min(length, BlockFormat.getRemainingPayloadBytes(offset));
-        read.getBytes().get((int) (offset - read.offset), target, index, count);
+        read.getBytes().position((int) (offset - read.offset));
+        read.getBytes().get(target, index, count);
         return count;
     }
 
@@ -149,7 +150,8 @@ final class ReadPipeline implements BufferPool.Holder {
         int index = (int) (blockOffset - read.offset);
         int payloadBytes = Math.min(BlockFormat.PAYLOAD_BYTES, read.length - index);
         session.blockFormat.startChecksum(checksum, file.id, blockOffset);
-        checksum.update(bytes.limit(index + payloadBytes).position(index));
+        bytes.limit(index + payloadBytes).position(index);
+        checksum.update(bytes);
         bytes.clear();
         int expected =
                 payloadBytes == BlockFormat.PAYLOAD_BYTES ? bytes.getInt(index + payloadBytes) : file.tailChecksum;

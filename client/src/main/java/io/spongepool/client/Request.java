@@ -1,5 +1,6 @@
 package io.spongepool.client;
 
+import io.spongepool.protocol.Buffers;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import java.nio.ByteBuffer;
@@ -58,7 +59,7 @@ class Request {
     /** Returns a new view of the bytes that follow the header. */
     final ByteBuffer sliceBody() {
         return type == MessageType.APPEND && buffer != null && !buffer.shared
-                ? buffer.bytes.slice(0, length)
+                ? Buffers.sliceRange(buffer.bytes, 0, length)
                 : body.slice();
     }
 }

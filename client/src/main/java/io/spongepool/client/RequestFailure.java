@@ -8,20 +8,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Why a request failed. Each caller gets its own exception, with its own stack trace.
- *
- * @param code the node's error, or null if the node is unavailable
  */
-record RequestFailure(@Nullable ErrorCode code, String message) {
+final class RequestFailure {
+    final @Nullable ErrorCode code;
+    final String message;
+
+    RequestFailure(@Nullable ErrorCode code, String message) {
+        this.code = code;
+        this.message = message;
+    }
+
     IOException toException() {
         if (code == null) {
             return new NodeUnavailableException(message);
         }
-        return switch (code) {
-            case NO_SPACE -> new CapacityExceededException(message);
-            case UNAVAILABLE, UNKNOWN_SESSION, UNKNOWN_FILE -> new DataUnavailableException(message);
-            case ACCESS_DENIED -> new AccessDeniedException(null, null, message);
-            case INVALID_REQUEST -> new IOException(message);
-            case PROTOCOL_VIOLATION -> new ProtocolException(message);
-        };
+        switch (code) {
+            case NO_SPACE:
+                return new CapacityExceededException(message);
+            case UNAVAILABLE:
+            case UNKNOWN_SESSION:
+            case UNKNOWN_FILE:
+                return new DataUnavailableException(message);
+            case ACCESS_DENIED:
+                return new AccessDeniedException(null, null, message);
+            case INVALID_REQUEST:
+                return new IOException(message);
+            case PROTOCOL_VIOLATION:
+                return new ProtocolException(message);
+        }
+        throw new AssertionError(code);
     }
 }

@@ -50,7 +50,7 @@ final class SessionMaintenance {
     }
 
     private static void repeatUntil(ScheduledExecutorService executor, BooleanSupplier attempt) {
-        var unused = executor.schedule(
+        Object unused = executor.schedule(
                 () -> {
                     if (!attempt.getAsBoolean()) {
                         repeatUntil(executor, attempt);

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
+import java.nio.file.Paths;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /**
  * Moves a session's transfers from the socket to shared memory, once they are large enough to repay its page faults.
@@ -49,10 +51,10 @@ final class SharedMemorySetup {
         try {
             String prefix = WireText.decodeText(replyBody);
             ByteBuffer readArea = DirectMemory.mapFile(
-                    Path.of(prefix.concat(".read")), FileChannel.MapMode.READ_ONLY, ProtocolLimits.READ_AREA_BYTES);
+                    Paths.get(prefix.concat(".read")), FileChannel.MapMode.READ_ONLY, ProtocolLimits.READ_AREA_BYTES);
             try {
                 appendPool.setSharedArea(DirectMemory.mapFile(
-                        Path.of(prefix.concat(".append")),
+                        Paths.get(prefix.concat(".append")),
                         FileChannel.MapMode.READ_WRITE,
                         connection.getWindowBytes()));
             } catch (IOException e) {
@@ -62,11 +64,8 @@ final class SharedMemorySetup {
             readPool.setSharedArea(readArea);
             return true;
         } catch (IOException | InvalidPathException e) {
-            System.getLogger(SharedMemorySetup.class.getName())
-                    .log(
-                            System.Logger.Level.DEBUG,
-                            "Cannot map the node's shared memory; transfers stay on the socket",
-                            e);
+            Logger.getLogger(SharedMemorySetup.class.getName())
+                    .log(Level.FINE, "Cannot map the node's shared memory; transfers stay on the socket", e);
             return false;
         }
     }

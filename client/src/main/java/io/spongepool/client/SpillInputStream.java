@@ -1,10 +1,10 @@
 package io.spongepool.client;
 
+import io.spongepool.protocol.Buffers;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -37,7 +37,7 @@ public final class SpillInputStream extends InputStream {
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
-        Objects.checkFromIndexSize(offset, length, target.length);
+        Buffers.checkRange(target, offset, length);
         lock.lock();
         try {
             checkOpen();
@@ -93,7 +93,7 @@ public final class SpillInputStream extends InputStream {
         return (int) Math.min(Integer.MAX_VALUE, fileLength - position);
     }
 
-    @Override
+    /** Writes the rest of the file to {@code target} and returns the byte count. Also available on Java 8. */
     public long transferTo(OutputStream target) throws IOException {
         long startPosition = position;
         byte[] buffer = new byte[Math.max(1, Math.min(TRANSFER_BYTES, available()))];

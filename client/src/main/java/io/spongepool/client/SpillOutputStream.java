@@ -1,10 +1,10 @@
 package io.spongepool.client;
 
+import io.spongepool.protocol.Buffers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
-import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -35,7 +35,7 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
 
     @Override
     public void write(byte[] source, int offset, int length) throws IOException {
-        Objects.checkFromIndexSize(offset, length, source.length);
+        Buffers.checkRange(source, offset, length);
         lock.lock();
         try {
             checkOpen();

@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
@@ -52,7 +53,7 @@ public final class SpillSession implements Closeable {
     /** Returns the path in {@code SPONGEPOOL_SOCKET}, or {@code /run/spongepool/node.sock} if that is unset or blank. */
     public static Path getDefaultSocket() {
         String socket = System.getenv("SPONGEPOOL_SOCKET");
-        return Path.of(socket == null || socket.isBlank() ? DEFAULT_SOCKET : socket.strip());
+        return Paths.get(socket == null || socket.trim().isEmpty() ? DEFAULT_SOCKET : socket.trim());
     }
 
     /** Opens a session on the node at {@link #getDefaultSocket()}. */
@@ -69,7 +70,7 @@ public final class SpillSession implements Closeable {
     public static SpillSession open(Path socket, String taskName) throws IOException {
         SecureRandom random = new SecureRandom();
         SessionId id = new SessionId(random.nextLong(), random.nextLong());
-        String containerId = Objects.requireNonNullElse(System.getenv("CONTAINER_ID"), "");
+        String containerId = Objects.toString(System.getenv("CONTAINER_ID"), "");
         SpillSession session = new SpillSession(
                 socket, new SessionRequest(id, random.nextLong(), random.nextLong(), taskName, containerId));
         session.registerWithNode();

@@ -5,21 +5,8 @@ import java.nio.ByteBuffer;
 
 /**
  * The fixed big-endian header of each request and reply. Fields that a type does not use are zero.
- *
- * @param bodyLength the number of bytes that follow on the socket
- * @param offset a file offset, or the byte count of an administrative request
- * @param length the number of file bytes to transfer
- * @param sharedOffset where those bytes are in shared memory, if {@link #SHARED} is set
  */
-public record FrameHeader(
-        MessageType type,
-        int flags,
-        int bodyLength,
-        long requestId,
-        long fileId,
-        long offset,
-        int length,
-        int sharedOffset) {
+public final class FrameHeader {
     public static final int BYTES = 40;
 
     /** The file bytes are in shared memory and not in the body. */
@@ -33,6 +20,34 @@ public record FrameHeader(
 
     /** The read repeats one that had a checksum mismatch. */
     public static final int VERIFY = 8;
+
+    private final MessageType type;
+    private final int flags;
+    private final int bodyLength;
+    private final long requestId;
+    private final long fileId;
+    private final long offset;
+    private final int length;
+    private final int sharedOffset;
+
+    public FrameHeader(
+            MessageType type,
+            int flags,
+            int bodyLength,
+            long requestId,
+            long fileId,
+            long offset,
+            int length,
+            int sharedOffset) {
+        this.type = type;
+        this.flags = flags;
+        this.bodyLength = bodyLength;
+        this.requestId = requestId;
+        this.fileId = fileId;
+        this.offset = offset;
+        this.length = length;
+        this.sharedOffset = sharedOffset;
+    }
 
     public static FrameHeader createReply(MessageType type, int flags, int bodyLength, long requestId) {
         return new FrameHeader(type, flags, bodyLength, requestId, 0, 0, 0, 0);
@@ -83,5 +98,48 @@ public record FrameHeader(
             throw new ProtocolException(
                     type + " has " + fieldName + " " + value + ", outside the range 0 to " + maxValue);
         }
+    }
+
+    public MessageType type() {
+        return type;
+    }
+
+    public int flags() {
+        return flags;
+    }
+
+    /** Returns the number of bytes that follow on the socket. */
+    public int bodyLength() {
+        return bodyLength;
+    }
+
+    public long requestId() {
+        return requestId;
+    }
+
+    public long fileId() {
+        return fileId;
+    }
+
+    /** Returns a file offset, or the byte count of an administrative request. */
+    public long offset() {
+        return offset;
+    }
+
+    /** Returns the number of file bytes to transfer. */
+    public int length() {
+        return length;
+    }
+
+    /** Returns where those bytes are in shared memory, if {@link #SHARED} is set. */
+    public int sharedOffset() {
+        return sharedOffset;
+    }
+
+    @Override
+    public String toString() {
+        return "FrameHeader[type=" + type + ", flags=" + flags + ", bodyLength=" + bodyLength + ", requestId="
+                + requestId + ", fileId=" + fileId + ", offset=" + offset + ", length=" + length + ", sharedOffset="
+                + sharedOffset + "]";
     }
 }

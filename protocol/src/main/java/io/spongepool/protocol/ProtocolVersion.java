@@ -14,11 +14,10 @@ public final class ProtocolVersion {
     private ProtocolVersion() {}
 
     public static ByteBuffer encodePreamble() {
-        return ByteBuffer.allocate(PREAMBLE_BYTES)
+        return Buffers.flipBuffer(ByteBuffer.allocate(PREAMBLE_BYTES)
                 .putInt(MAGIC)
                 .putChar((char) MIN_VERSION)
-                .putChar((char) MAX_VERSION)
-                .flip();
+                .putChar((char) MAX_VERSION));
     }
 
     /** Consumes the other side's preamble and returns the highest common version. */

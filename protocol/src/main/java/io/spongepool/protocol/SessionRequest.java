@@ -4,9 +4,23 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 
 /** The body of OPEN_SESSION and ATTACH_SESSION. The token is the session's 128-bit secret. */
-public record SessionRequest(SessionId id, long tokenHigh, long tokenLow, String taskName, String containerId) {
+public final class SessionRequest {
     private static final int FIXED_BYTES = 4 * Long.BYTES + 2 * Character.BYTES;
     static final int MAX_BYTES = FIXED_BYTES + 2 * ProtocolLimits.MAX_NAME_BYTES;
+
+    private final SessionId id;
+    private final long tokenHigh;
+    private final long tokenLow;
+    private final String taskName;
+    private final String containerId;
+
+    public SessionRequest(SessionId id, long tokenHigh, long tokenLow, String taskName, String containerId) {
+        this.id = id;
+        this.tokenHigh = tokenHigh;
+        this.tokenLow = tokenLow;
+        this.taskName = taskName;
+        this.containerId = containerId;
+    }
 
     public static SessionRequest decode(ByteBuffer body) throws ProtocolException {
         if (body.remaining() < FIXED_BYTES) {
@@ -27,14 +41,14 @@ public record SessionRequest(SessionId id, long tokenHigh, long tokenLow, String
                 id,
                 tokenHigh,
                 tokenLow,
-                WireText.decodeText(body.slice(body.position(), taskLength)),
-                WireText.decodeText(body.slice(body.position() + taskLength, containerLength)));
+                WireText.decodeText(Buffers.sliceRange(body, body.position(), taskLength)),
+                WireText.decodeText(Buffers.sliceRange(body, body.position() + taskLength, containerLength)));
     }
 
     public ByteBuffer encode() {
         byte[] task = WireText.encodeName("taskName", taskName);
         byte[] container = WireText.encodeName("containerId", containerId);
-        return ByteBuffer.allocate(FIXED_BYTES + task.length + container.length)
+        return Buffers.flipBuffer(ByteBuffer.allocate(FIXED_BYTES + task.length + container.length)
                 .putLong(id.high())
                 .putLong(id.low())
                 .putLong(tokenHigh)
@@ -42,12 +56,31 @@ public record SessionRequest(SessionId id, long tokenHigh, long tokenLow, String
                 .putChar((char) task.length)
                 .putChar((char) container.length)
                 .put(task)
-                .put(container)
-                .flip();
+                .put(container));
     }
 
     @Override
     public String toString() {
         return "SessionRequest[" + id + ", " + taskName + "]";
+    }
+
+    public SessionId id() {
+        return id;
+    }
+
+    public long tokenHigh() {
+        return tokenHigh;
+    }
+
+    public long tokenLow() {
+        return tokenLow;
+    }
+
+    public String taskName() {
+        return taskName;
+    }
+
+    public String containerId() {
+        return containerId;
     }
 }
