@@ -78,6 +78,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
     public void onHello(NodeInfo node, int version) {
         LOG.debug("Connected to {} with protocol version {}", node.address(), version);
         peer = node;
+        writer.setVersion(version);
         throttle.releaseReservation();
         context.getCounter(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL).increment();
         router.publishRoute(route, node.address());

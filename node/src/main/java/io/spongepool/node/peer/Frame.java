@@ -6,15 +6,26 @@ import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.node.buffer.BufferPayload;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unit of transfer. It owns one reference to each buffer.
  *
  * @param uncompressedBytes the original length of an LZ4 payload, or 0 if the payload is not compressed
+ * @param message the source of an outbound frame's body, kept for {@link #convertToVersion}
  */
-record Frame(FrameType type, ByteBuf body, ByteBuf payload, int uncompressedBytes) {
+record Frame(
+        FrameType type,
+        ByteBuf body,
+        ByteBuf payload,
+        int uncompressedBytes,
+        @Nullable PeerMessage message) {
     static final int HEADER_BYTES = 10;
     static final int MAX_BODY_BYTES = 12 << 20;
+
+    Frame(FrameType type, ByteBuf body, ByteBuf payload, int uncompressedBytes) {
+        this(type, body, payload, uncompressedBytes, null);
+    }
 
     /** The validated fixed-length prefix of a frame. */
     record Header(FrameType type, int bodyBytes, int payloadBytes, int uncompressedBytes) {
@@ -31,22 +42,39 @@ record Frame(FrameType type, ByteBuf body, ByteBuf payload, int uncompressedByte
         }
     }
 
-    /** Takes ownership of the payload of {@code message}. */
+    /** Takes ownership of the payload of {@code message}, and encodes it in the latest protocol version. */
     static Frame encodeMessage(PeerMessage message) {
         ByteBuf body = Unpooled.buffer(64);
-        FrameType type = new MessageEncoder(body).writeMessage(message);
+        FrameType type = new MessageEncoder(body, Preamble.MAX_VERSION).writeMessage(message);
         ByteBuf payload = Unpooled.EMPTY_BUFFER;
         if (message instanceof PeerMessage.Put put) {
             payload = BufferPayload.unwrap(put.data()).slice();
         } else if (message instanceof PeerMessage.GetReply reply) {
             payload = BufferPayload.unwrap(reply.data()).slice();
         }
-        return new Frame(type, body, payload, 0);
+        return new Frame(type, body, payload, 0, message);
+    }
+
+    /**
+     * Consumes this frame and returns it in protocol {@code version}, or null if that version lacks its type. Frames
+     * are queued before the handshake has determined the version.
+     */
+    @Nullable
+    Frame convertToVersion(int version) {
+        if (version == Preamble.MAX_VERSION || message == null) {
+            return this;
+        }
+        if (type.getMinVersion() > version) {
+            release();
+            return null;
+        }
+        new MessageEncoder(body.clear(), version).writeMessage(message);
+        return this;
     }
 
     static Frame encodeHello(NodeInfo node) {
         ByteBuf body = Unpooled.buffer();
-        new MessageEncoder(body).writeNode(node);
+        new MessageEncoder(body, Preamble.MIN_VERSION).writeNode(node);
         return new Frame(FrameType.HELLO, body, Unpooled.EMPTY_BUFFER, 0);
     }
 
@@ -60,7 +88,7 @@ record Frame(FrameType type, ByteBuf body, ByteBuf payload, int uncompressedByte
 
     /** Appends all that precedes the payload to {@code output}. */
     void writeHeaderAndBody(ByteBuf output) {
-        new MessageEncoder(output).writeEnum(type);
+        new MessageEncoder(output, Preamble.MIN_VERSION).writeEnum(type);
         output.writeMedium(body.readableBytes())
                 .writeMedium(payload.readableBytes())
                 .writeMedium(uncompressedBytes);

@@ -88,13 +88,13 @@ final class FrameDecoder {
             switch (frame.type()) {
                 case HELLO -> {
                     phase = Phase.MESSAGES;
-                    listener.onHello(new MessageDecoder(frame).decodeHello(), version);
+                    listener.onHello(new MessageDecoder(frame, version).decodeHello(), version);
                 }
                 case GOODBYE -> {
                     phase = Phase.ENDED;
                     listener.onGoodbye();
                 }
-                default -> listener.onMessage(new MessageDecoder(frame).decodeMessage());
+                default -> listener.onMessage(new MessageDecoder(frame, version).decodeMessage());
             }
         } finally {
             frame.release();

@@ -22,6 +22,11 @@ enum FrameType {
     SUMMARY_REQUEST,
     SUMMARY_REPLY;
 
+    /** Returns the first protocol version that has this type. */
+    int getMinVersion() {
+        return compareTo(SUMMARY_REPLY) <= 0 ? 1 : 2;
+    }
+
     boolean hasPayload() {
         return this == PUT || this == GET_REPLY;
     }

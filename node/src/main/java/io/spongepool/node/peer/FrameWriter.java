@@ -31,6 +31,7 @@ final class FrameWriter {
     private boolean waitingForLink;
     private long waitStartNanos;
     private int stalledSeconds;
+    private int version = Preamble.MAX_VERSION;
 
     FrameWriter(PeerContext context, Channel channel, SendQueue queue) {
         this.context = context;
@@ -44,6 +45,11 @@ final class FrameWriter {
         Preamble.writeTo(output);
         appendFrame(Frame.encodeHello(context.self), output);
         channel.writeAndFlush(countBytes(output));
+    }
+
+    /** Sets the negotiated protocol version. Call it before {@link #writeFrames}. */
+    void setVersion(int version) {
+        this.version = version;
     }
 
     /** Writes a goodbye after the queued frames. No frame may be queued after this call. */
@@ -121,7 +127,7 @@ final class FrameWriter {
 
     /** Concatenates queued frames up to the start of the first large payload. */
     private @Nullable ByteBuf takeBatch() {
-        Frame frame = queue.poll();
+        Frame frame = pollFrame();
         if (frame == null) {
             return null;
         }
@@ -131,9 +137,20 @@ final class FrameWriter {
             frame = compressor.compressIfProfitable(frame);
             context.getCounter(PeerMetric.PEER_COMPRESSION_SAVED_BYTES_TOTAL).add(originalBytes - frame.getLength());
             appendFrame(frame, output);
-            frame = unsentPayload == null && output.readableBytes() < MAX_BATCH_BYTES ? queue.poll() : null;
+            frame = unsentPayload == null && output.readableBytes() < MAX_BATCH_BYTES ? pollFrame() : null;
         }
         return output;
+    }
+
+    /** Returns the next queued frame that the peer's protocol version supports. */
+    private @Nullable Frame pollFrame() {
+        for (Frame frame = queue.poll(); frame != null; frame = queue.poll()) {
+            Frame converted = frame.convertToVersion(version);
+            if (converted != null) {
+                return converted;
+            }
+        }
+        return null;
     }
 
     private void appendFrame(Frame frame, ByteBuf output) {

@@ -23,9 +23,12 @@ final class MessageDecoder {
     private static final int MAX_STRING_BYTES = 4096;
 
     private final Frame frame;
+    private final int version;
 
-    MessageDecoder(Frame frame) {
+    /** Substitutes defaults for the fields that protocol {@code version} lacks. */
+    MessageDecoder(Frame frame, int version) {
         this.frame = frame;
+        this.version = version;
     }
 
     NodeInfo decodeHello() {
@@ -34,6 +37,9 @@ final class MessageDecoder {
 
     /** Returns a message that owns a new reference to the frame's payload. */
     PeerMessage decodeMessage() {
+        if (frame.type().getMinVersion() > version) {
+            throw new CorruptedFrameException("Protocol version " + version + " has no " + frame.type() + " frame");
+        }
         PeerMessage message = requireEnd(readMessage(new BufferPayload(frame.payload())));
         if (frame.type().hasPayload()) {
             frame.payload().retain();

@@ -14,8 +14,13 @@ import java.util.function.Consumer;
 final class MessageEncoder {
     private final ByteBuf output;
 
-    MessageEncoder(ByteBuf output) {
+    @SuppressWarnings("UnusedVariable")
+    private final int version;
+
+    /** Omits the fields that protocol {@code version} lacks. */
+    MessageEncoder(ByteBuf output, int version) {
         this.output = output;
+        this.version = version;
     }
 
     /** Writes all fields of {@code message} but its payload, and returns its type. */

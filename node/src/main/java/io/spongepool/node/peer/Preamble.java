@@ -7,9 +7,10 @@ import io.netty.handler.codec.CorruptedFrameException;
 final class Preamble {
     static final int BYTES = 8;
 
+    static final int MIN_VERSION = 1;
+    static final int MAX_VERSION = 2;
+
     private static final int MAGIC = 0x53504e50; // "SPNP"
-    private static final int MIN_VERSION = 1;
-    private static final int MAX_VERSION = 1;
 
     private Preamble() {}
 
