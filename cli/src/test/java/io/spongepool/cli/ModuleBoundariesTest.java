@@ -58,9 +58,13 @@ final class ModuleBoundariesTest {
                 .check(CLASSES);
     }
 
-    @Test
-    void packagesOfTheNodeHaveNoCycles() {
-        slices().matching("io.spongepool.node.(*)..").should().beFreeOfCycles().check(CLASSES);
+    @ParameterizedTest
+    @CsvSource({"node", "node.storage", "core", "core.owner"})
+    void subpackagesHaveNoCycles(String parent) {
+        slices().matching("io.spongepool." + parent + ".(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
     }
 
     @ParameterizedTest
@@ -68,10 +72,10 @@ final class ModuleBoundariesTest {
     void ownerAndHolderCommunicateOnlyByMessages(String source, String target) {
         noClasses()
                 .that()
-                .resideInAPackage("..core." + source)
+                .resideInAPackage("..core." + source + "..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("..core." + target)
+                .resideInAPackage("..core." + target + "..")
                 .check(CLASSES);
     }
 }

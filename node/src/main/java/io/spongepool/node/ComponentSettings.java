@@ -6,7 +6,7 @@ import io.spongepool.node.config.Settings;
 import io.spongepool.node.local.LocalSettings;
 import io.spongepool.node.memory.PoolSettings;
 import io.spongepool.node.peer.PeerSettings;
-import io.spongepool.node.storage.DiskSettings;
+import io.spongepool.node.storage.disk.DiskSettings;
 
 /** Converts the configuration to the settings records of the node's components. */
 final class ComponentSettings {

@@ -24,15 +24,12 @@ class HerdTest {
 
     /** Owners ignore windows and the loads on replies, so that they know only the trackers' hints. */
     private static final List<Mutation> HINTS_ONLY = List.of(
-            new Mutation("owner/HolderTable", "holder.load = load;", ""),
+            new Mutation("owner/peer/HolderTable", "holder.setLoad(load);", ""),
             new Mutation(
-                    "owner/WorkingSet",
-                    "context.getRunningNanos() - holder.lastReplyRunningNanos > maxHintAgeNanos",
+                    "owner/peer/WorkingSet",
+                    "holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) > maxHintAgeNanos",
                     "true"),
-            new Mutation(
-                    "owner/Mover",
-                    "reservation.inMemory() ? holder.memoryPutBytes : holder.diskPutBytes",
-                    "new ByteCounter(\"ignored\")"));
+            new Mutation("owner/peer/PutWindow", "(inMemory ? memoryBytes : diskBytes).add(delta);", ""));
 
     @TempDir
     Path directory;
@@ -61,7 +58,7 @@ class HerdTest {
 
     private static List<Mutation> replaceChoice(String expression) {
         return List.of(new Mutation(
-                "owner/DestinationSelector",
+                "owner/placement/DestinationSelector",
                 "first = drawWeighted(preferred, weight); RemoteHolder second = drawWeighted(preferred, weight);",
                 "first = " + expression + "; RemoteHolder second = first;"));
     }

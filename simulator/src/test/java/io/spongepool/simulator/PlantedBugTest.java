@@ -23,7 +23,7 @@ class PlantedBugTest {
                 arguments(
                         "no rebuild from parity",
                         "P1",
-                        new Mutation("owner/Rebuilder", "if (inputs.isEmpty())", "if (range.length() > 0)")),
+                        new Mutation("owner/read/Rebuilder", "if (inputs.isEmpty())", "if (range.length() > 0)")),
                 arguments(
                         "a read at the wrong offset",
                         "P2",
@@ -49,7 +49,7 @@ class PlantedBugTest {
                 arguments(
                         "lost deletes are not reconciled",
                         "P5",
-                        new Mutation("owner/LeaseRenewer", "ledger.deleteRemoteCopy(holder, sequence);", "")),
+                        new Mutation("owner/ledger/LeaseRenewer", "deletes.deleteCopy(holder, sequence);", "")),
                 arguments(
                         "a late reply is not released",
                         "Accounting",
@@ -58,22 +58,25 @@ class PlantedBugTest {
                 arguments(
                         "appends are not logged",
                         "P6",
-                        new Mutation("owner/StagingWrite", "context.appendRecord(file.toRecord(changedChunks));", "")),
+                        new Mutation(
+                                "owner/staging/StagingWrite",
+                                "context.appendRecord(file.toRecord(changedChunks));",
+                                "")),
                 arguments(
                         "concurrent appends are committed in reverse order",
                         "P1",
-                        new Mutation("owner/AppendQueue", "writes.removeFirst()", "writes.removeLast()")),
+                        new Mutation("owner/staging/AppendQueue", "writes.removeFirst()", "writes.removeLast()")),
                 arguments(
                         "reconciliation covers unresolved puts",
                         "P1",
-                        new Mutation(
-                                "owner/LeaseRenewer",
-                                ": holder.unresolvedSequences.first()",
-                                ": identity.peekSequence()")),
+                        new Mutation("owner/peer/HolderLease", ": unresolvedSequences.first()", ": nextSequence")),
                 arguments(
                         "moves in flight do not occupy a machine",
                         "P1: two members",
-                        new Mutation("owner/Stripe", "machines.addAll(member.move.destinationMachines);", "")));
+                        new Mutation(
+                                "owner/session/Stripe",
+                                "machines.addAll(member.getMove().getDestinationMachines());",
+                                "")));
     }
 
     @ParameterizedTest(name = "{0}")

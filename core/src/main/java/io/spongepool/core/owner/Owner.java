@@ -10,6 +10,29 @@ import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.ledger.LeaseRenewer;
+import io.spongepool.core.owner.peer.DeleteBatcher;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.peer.WorkingSet;
+import io.spongepool.core.owner.placement.CapacitySweep;
+import io.spongepool.core.owner.placement.DestinationSelector;
+import io.spongepool.core.owner.placement.TierPolicy;
+import io.spongepool.core.owner.read.CopyReader;
+import io.spongepool.core.owner.read.FileReader;
+import io.spongepool.core.owner.read.RangeFetcher;
+import io.spongepool.core.owner.read.ReadCache;
+import io.spongepool.core.owner.read.Rebuilder;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.owner.session.SessionTable;
+import io.spongepool.core.owner.staging.AppendQueue;
+import io.spongepool.core.owner.staging.StagingFlusher;
+import io.spongepool.core.owner.transfer.Mover;
+import io.spongepool.core.owner.transfer.Relocator;
+import io.spongepool.core.owner.transfer.Repairer;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.TierBytes;
@@ -24,6 +47,7 @@ public final class Owner {
     private final OwnerIdentity identity;
     private final HolderTable holders;
     private final WorkingSet workingSet;
+    private final DeleteBatcher deletes;
     private final CopyLedger ledger;
     private final LeaseRenewer leases;
     private final Mover mover;
@@ -48,17 +72,18 @@ public final class Owner {
         holders = new HolderTable(context, requests, progress);
         workingSet = new WorkingSet(context, capacity, holders, membership);
         membership.setSampleListener(workingSet::onSample);
-        ledger = new CopyLedger(context, capacity, holders, identity, progress);
-        leases = new LeaseRenewer(context, holders, identity, ledger);
+        deletes = new DeleteBatcher(context, holders, identity);
+        ledger = new CopyLedger(context, capacity, holders, deletes, progress);
+        leases = new LeaseRenewer(context, holders, identity, ledger, deletes);
         DestinationSelector selector = new DestinationSelector(context, capacity, workingSet);
-        mover = new Mover(context, capacity, holders, identity, ledger, selector, progress);
+        mover = new Mover(context, capacity, holders, identity, ledger, deletes, selector, progress);
         sweep = new CapacitySweep(context, membership, requests, holders, workingSet, selector, this::onClusterFull);
         flusher = new StagingFlusher(
                 context,
                 ledger,
                 workingSet,
                 mover,
-                new TierPolicy(context, capacity, ledger, selector, mover),
+                new TierPolicy(context, capacity, ledger, selector, mover::countWaitingPlacements),
                 progress);
         appends = new AppendQueue(context, capacity, ledger, flusher, progress);
         cache = new ReadCache(context);
@@ -67,7 +92,7 @@ public final class Owner {
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);
         relocator = new Relocator(context, capacity, ledger, selector, sweep, fetcher, mover, progress);
         repairer = new Repairer(context, holders, ledger, rebuilder, relocator);
-        reader = new FileReader(context, cache, fetcher, repairer);
+        reader = new FileReader(context, cache, fetcher, repairer::onRangeRead);
         sessions = new SessionTable(context, this::releaseFile);
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);
@@ -92,7 +117,7 @@ public final class Owner {
     /** Reaps the sessions that died while the node was down, before any lease is renewed, and resumes the others. */
     public void start() {
         sessions.reapDeadSessions(true);
-        sessions.getSessions().forEach(session -> session.files.values().forEach(flusher::onStaged));
+        sessions.getSessions().forEach(session -> session.getFiles().values().forEach(flusher::onStaged));
     }
 
     public void onTick() {
@@ -119,7 +144,7 @@ public final class Owner {
     public int closeContainerSessions(String containerId) {
         return sessions.reapSessions(
                 session -> !containerId.isEmpty()
-                        && session.descriptor.containerId().equals(containerId),
+                        && session.getDescriptor().containerId().equals(containerId),
                 "its container has stopped");
     }
 
@@ -152,9 +177,9 @@ public final class Owner {
         context.metrics.set(
                 Metric.FILES,
                 sessions.getSessions().stream()
-                        .mapToLong(session -> session.files.size())
+                        .mapToLong(session -> session.getFiles().size())
                         .sum());
-        context.metrics.set(Metric.STAGING_BYTES, ledger.stagedBytes.get());
+        context.metrics.set(Metric.STAGING_BYTES, ledger.getStagedBytes().get());
         context.metrics.set(Metric.STAGING_LIMIT_BYTES, context.settings.getStagingBytes());
         context.metrics.set(Metric.READ_BUFFER_BYTES, cache.getUsedBytes());
         holders.updateGauges();
@@ -174,7 +199,7 @@ public final class Owner {
     private void onClusterFull(int slotBytes, int memberCount) {
         // Space may have been freed during the sweep.
         makeProgress();
-        if (flusher.getUnplaceableSlotBytes() >= slotBytes && !ledger.hasUnansweredDeletes()) {
+        if (flusher.getUnplaceableSlotBytes() >= slotBytes && !deletes.hasUnansweredDeletes()) {
             appends.refuseBlockedAppends("No tier has room for a chunk of " + slotBytes
                     + " bytes with its parity and disk backing, on this node or on the " + memberCount
                     + " other nodes that answered");
@@ -183,12 +208,12 @@ public final class Owner {
 
     /** Frees a file whose deletion is logged. */
     private void releaseFile(OwnedFile file) {
-        file.state = OwnedFile.State.DELETED;
+        file.setState(OwnedFile.State.DELETED);
         flusher.onDeleted(file);
-        for (Chunk chunk : file.chunks) {
+        for (Chunk chunk : file.getChunks()) {
             // The parity of an uncommitted stripe is reachable only through its data chunks.
-            if (chunk.stripe != null) {
-                cancelMove(chunk.stripe.getParity());
+            if (chunk.getStripe() != null) {
+                cancelMove(chunk.getStripe().getParity());
             }
             cancelMove(chunk);
         }
@@ -198,8 +223,8 @@ public final class Owner {
     }
 
     private void cancelMove(Chunk chunk) {
-        if (chunk.move != null) {
-            mover.cancelMove(chunk, chunk.file.createDeletedFailure());
+        if (chunk.getMove() != null) {
+            mover.cancelMove(chunk, chunk.getFile().createDeletedFailure());
         }
     }
 

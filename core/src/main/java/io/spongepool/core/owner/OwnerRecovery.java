@@ -5,6 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.owner.session.SessionTable;
+import io.spongepool.core.owner.session.Stripe;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,26 +39,25 @@ final class OwnerRecovery {
         if (record instanceof LogRecord.Started started) {
             identity.restore(started);
         } else if (record instanceof LogRecord.SessionOpened opened) {
-            sessionsByNumber.computeIfAbsent(
-                                    opened.sessionNumber(), number -> sessions.add(number, opened.descriptor()))
-                            .writtenBytes =
-                    opened.writtenBytes();
+            sessionsByNumber
+                    .computeIfAbsent(opened.sessionNumber(), number -> sessions.add(number, opened.descriptor()))
+                    .setWrittenBytes(opened.writtenBytes());
         } else if (record instanceof LogRecord.SessionClosed closed) {
             sessions.remove(getSession(closed.sessionNumber()));
             sessionsByNumber.remove(closed.sessionNumber());
         } else if (record instanceof LogRecord.FileUpdated updated) {
             OwnedFile file = getOrCreateFile(updated.sessionNumber(), updated.fileId());
             updated.chunks().forEach(state -> applyChunkState(file, state));
-            file.state = updated.sealed() ? OwnedFile.State.SEALED : OwnedFile.State.OPEN;
+            file.setState(updated.sealed() ? OwnedFile.State.SEALED : OwnedFile.State.OPEN);
         } else if (record instanceof LogRecord.StripeCommitted committed) {
             OwnedFile file = getOrCreateFile(committed.sessionNumber(), committed.fileId());
             Stripe.join(committed.members().stream()
                     .map(state -> applyChunkState(file, state))
                     .toList());
         } else if (record instanceof LogRecord.FileDeleted deleted) {
-            OwnedFile file = getSession(deleted.sessionNumber()).files.remove(deleted.fileId());
+            OwnedFile file = getSession(deleted.sessionNumber()).getFiles().remove(deleted.fileId());
             if (file != null) {
-                file.chunks.forEach(Chunk::clearLocation);
+                file.getChunks().forEach(Chunk::clearLocation);
             }
         }
     }
@@ -60,11 +66,8 @@ final class OwnerRecovery {
     void restoreChunks() {
         sessionsByNumber.clear();
         for (Session session : sessions.getSessions()) {
-            for (OwnedFile file : session.files.values()) {
-                for (Chunk chunk : file.chunks) {
-                    chunk.offset = file.length;
-                    file.length += chunk.length;
-                }
+            for (OwnedFile file : session.getFiles().values()) {
+                file.restoreOffsets();
                 file.forEachChunk(this::restoreChunk);
             }
         }
@@ -74,7 +77,7 @@ final class OwnerRecovery {
         output.accept(identity.toRecord());
         for (Session session : sessions.getSessions()) {
             output.accept(session.toRecord());
-            session.files.values().forEach(file -> writeFile(file, output));
+            session.getFiles().values().forEach(file -> writeFile(file, output));
             // Replaying the files counts their bytes as written again.
             output.accept(session.toRecord());
         }
@@ -82,8 +85,8 @@ final class OwnerRecovery {
 
     private static void writeFile(OwnedFile file, Consumer<LogRecord> output) {
         List<Chunk> batch = new ArrayList<>();
-        for (Chunk chunk : file.chunks) {
-            if (chunk.stripe == null || chunk.location instanceof Location.Staged) {
+        for (Chunk chunk : file.getChunks()) {
+            if (chunk.getStripe() == null || chunk.getLocation() instanceof Location.Staged) {
                 batch.add(chunk);
             }
             if (batch.size() == MAX_CHUNKS_PER_RECORD) {
@@ -92,45 +95,46 @@ final class OwnerRecovery {
             }
         }
         output.accept(file.toRecord(batch));
-        file.parityChunks
+        file.getParityChunks()
                 .values()
-                .forEach(parity -> output.accept(requireNonNull(parity.stripe).toRecord()));
+                .forEach(parity ->
+                        output.accept(requireNonNull(parity.getStripe()).toRecord()));
     }
 
     private void restoreChunk(Chunk chunk) {
-        boolean exists = !(chunk.location instanceof Location.Missing);
-        if (chunk.location instanceof Location.MemorySlot slot) {
+        boolean exists = !(chunk.getLocation() instanceof Location.Missing);
+        if (chunk.getLocation() instanceof Location.MemorySlot slot) {
             exists = context.environment.localMemory().restore(slot.address(), slot.capacity());
-        } else if (chunk.location instanceof Location.LocalDisk slot) {
+        } else if (chunk.getLocation() instanceof Location.LocalDisk slot) {
             exists = context.environment.disk().restore(slot.address(), chunk.getSlotBytes());
         }
         if (!exists) {
-            chunk.update(chunk.length, Chunk.NO_LOCATION);
-            ledger.markDamaged(chunk, chunk.location);
+            chunk.update(chunk.getLength(), Chunk.NO_LOCATION);
+            ledger.markDamaged(chunk, chunk.getLocation());
             return;
         }
-        ledger.reserveCopy(chunk, chunk.location);
+        ledger.reserveCopy(chunk, chunk.getLocation());
         ledger.registerChunk(chunk);
-        if (chunk.location instanceof Location.Staged) {
-            chunk.file.readyChunks.add(chunk);
+        if (chunk.getLocation() instanceof Location.Staged) {
+            chunk.getFile().getReadyChunks().add(chunk);
         }
     }
 
     private static Chunk applyChunkState(OwnedFile file, LogRecord.ChunkState state) {
-        while (file.chunks.size() <= state.index()) {
-            file.chunks.add(new Chunk(file, file.chunks.size()));
+        while (file.getChunks().size() <= state.index()) {
+            file.getChunks().add(new Chunk(file, file.getChunks().size()));
         }
         Chunk chunk = state.index() >= 0
-                ? file.chunks.get(state.index())
-                : file.parityChunks.computeIfAbsent(state.index(), index -> new Chunk(file, index));
-        chunk.checksum = state.checksum();
+                ? file.getChunks().get(state.index())
+                : file.getParityChunks().computeIfAbsent(state.index(), index -> new Chunk(file, index));
+        chunk.setChecksum(state.checksum());
         chunk.update(state.length(), state.location());
         return chunk;
     }
 
     private OwnedFile getOrCreateFile(long sessionNumber, long fileId) {
         Session session = getSession(sessionNumber);
-        return session.files.computeIfAbsent(fileId, id -> new OwnedFile(session, id));
+        return session.getFiles().computeIfAbsent(fileId, id -> new OwnedFile(session, id));
     }
 
     private Session getSession(long number) {

@@ -10,6 +10,12 @@ import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.owner.read.FileReader;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.owner.session.SessionTable;
+import io.spongepool.core.owner.staging.Append;
+import io.spongepool.core.owner.staging.AppendQueue;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.SessionId;
 import java.util.List;
@@ -61,8 +67,9 @@ final class SpillFrontend implements SpillService {
         if (session == null) {
             return;
         }
-        if (session.descriptor.token().matches(token) && session.descriptor.userId() == userId) {
-            session.attached = true;
+        if (session.getDescriptor().token().matches(token)
+                && session.getDescriptor().userId() == userId) {
+            session.attach();
             callback.onSuccess(session.getStatus());
         } else {
             callback.onFailure(new Failure(
@@ -73,9 +80,8 @@ final class SpillFrontend implements SpillService {
     @Override
     public void detachSession(SessionId id) {
         Session session = sessions.find(id);
-        if (session != null && session.attached) {
-            session.attached = false;
-            session.detachNanos = context.getRunningNanos();
+        if (session != null && session.isAttached()) {
+            session.detach(context.getRunningNanos());
         }
     }
 
@@ -106,7 +112,7 @@ final class SpillFrontend implements SpillService {
             return;
         }
         appends.enqueueAppend(new Append(
-                session.files.computeIfAbsent(fileId, unused -> new OwnedFile(session, fileId)),
+                session.getFiles().computeIfAbsent(fileId, unused -> new OwnedFile(session, fileId)),
                 offset,
                 data,
                 seal,
@@ -120,7 +126,7 @@ final class SpillFrontend implements SpillService {
         if (session == null) {
             return;
         }
-        OwnedFile file = session.files.get(fileId);
+        OwnedFile file = session.getFiles().get(fileId);
         Failure rangeFailure = checkRange(offset, length);
         if (file == null) {
             callback.onFailure(createUnknownFileFailure(fileId));
@@ -128,11 +134,11 @@ final class SpillFrontend implements SpillService {
             callback.onFailure(rangeFailure);
         } else if (!file.isSealed()) {
             callback.onFailure(new Failure(Failure.Kind.INVALID_REQUEST, "File " + fileId + " is not sealed"));
-        } else if (length > file.length - offset) {
+        } else if (length > file.getLength() - offset) {
             callback.onFailure(new Failure(
                     Failure.Kind.INVALID_REQUEST,
                     "A read of " + length + " bytes at offset " + offset + " exceeds file " + fileId + " of length "
-                            + file.length));
+                            + file.getLength()));
         } else if (length == 0) {
             callback.onSuccess(List.of());
         } else {
@@ -143,22 +149,22 @@ final class SpillFrontend implements SpillService {
     @Override
     public void deleteFile(SessionId id, long fileId) {
         Session session = sessions.find(id);
-        OwnedFile file = session == null ? null : session.files.remove(fileId);
+        OwnedFile file = session == null ? null : session.getFiles().remove(fileId);
         if (file != null) {
-            context.appendRecord(new LogRecord.FileDeleted(file.session.number, fileId));
+            context.appendRecord(new LogRecord.FileDeleted(file.getSession().getNumber(), fileId));
             fileReleaser.accept(file);
         }
     }
 
     private @Nullable Failure checkAppend(Session session, long fileId, long offset, int length) {
         Failure failure = checkRange(offset, length);
-        if (failure != null || session.files.containsKey(fileId)) {
+        if (failure != null || session.getFiles().containsKey(fileId)) {
             return failure;
         }
         if (offset != 0) {
             return createUnknownFileFailure(fileId);
         }
-        if (session.files.size() >= MAX_FILES_PER_SESSION) {
+        if (session.getFiles().size() >= MAX_FILES_PER_SESSION) {
             return new Failure(
                     Failure.Kind.NO_SPACE, "The session has reached its limit of " + MAX_FILES_PER_SESSION + " files");
         }

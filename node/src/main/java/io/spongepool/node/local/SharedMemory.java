@@ -5,7 +5,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.CopyablePayload;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
-import io.spongepool.node.storage.TmpfsReserve;
+import io.spongepool.node.storage.memory.TmpfsReserve;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -13,11 +13,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Operations on the directories that hold a node's data. */
-final class Directories {
+public final class Directories {
     private Directories() {}
 
     /** Creates {@code directory} for this user only, unless it exists. Missing parents get the default mode. */
-    static void createPrivateDirectory(Path directory) throws IOException {
+    public static void createPrivateDirectory(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             Path parent = requireNonNull(directory.toAbsolutePath().getParent());
             if (!Files.isDirectory(parent)) {
@@ -29,7 +29,7 @@ final class Directories {
     }
 
     /** Returns the numbers of the files in {@code directory} whose names are {@code prefix} and a decimal number. */
-    static List<Long> listFileNumbers(Path directory, String prefix) throws IOException {
+    public static List<Long> listFileNumbers(Path directory, String prefix) throws IOException {
         Pattern pattern = Pattern.compile(Pattern.quote(prefix) + "(0|[1-9][0-9]{0,17})");
         try (Stream<Path> files = Files.list(directory)) {
             return files.map(file -> pattern.matcher(file.getFileName().toString()))

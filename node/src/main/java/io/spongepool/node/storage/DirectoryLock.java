@@ -27,7 +27,7 @@ public final class DirectoryLock implements AutoCloseable {
 
     private final List<Object> fileKeys = new ArrayList<>();
 
-    DirectoryLock() {}
+    public DirectoryLock() {}
 
     /**
      * Creates and locks the directories. An unusable disk directory is skipped; the disk store locks it on recovery.
@@ -55,7 +55,7 @@ public final class DirectoryLock implements AutoCloseable {
     }
 
     /** Creates and locks {@code directory} unless this process has locked it. Returns the key of its lock file. */
-    Object ensureLocked(Path directory) throws IOException {
+    public Object ensureLocked(Path directory) throws IOException {
         Directories.createPrivateDirectory(directory);
         Path file = directory.resolve(FILE_NAME);
         synchronized (CHANNELS_BY_FILE_KEY) {

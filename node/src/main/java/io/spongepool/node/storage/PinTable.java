@@ -6,9 +6,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Defers the freeing of slots that pending operations or payloads still use. Thread-safe. */
-final class PinTable {
+public final class PinTable {
     /** Frees a slot that nothing uses. It is called without the table's lock. */
-    interface Deallocator {
+    public interface Deallocator {
         void deallocateSlot(long address, int capacity);
     }
 
@@ -22,15 +22,15 @@ final class PinTable {
     private final Map<Long, Pin> pins = new HashMap<>();
     private final Deallocator deallocator;
 
-    PinTable(Deallocator deallocator) {
+    public PinTable(Deallocator deallocator) {
         this.deallocator = deallocator;
     }
 
-    synchronized void pinSlot(long address) {
+    public synchronized void pinSlot(long address) {
         pins.computeIfAbsent(address, key -> new Pin()).count++;
     }
 
-    void unpinSlot(long address) {
+    public void unpinSlot(long address) {
         int freedCapacity;
         synchronized (this) {
             Pin pin = requireNonNull(pins.get(address));
@@ -45,7 +45,7 @@ final class PinTable {
         }
     }
 
-    void freeSlot(long address, int capacity) {
+    public void freeSlot(long address, int capacity) {
         synchronized (this) {
             Pin pin = pins.get(address);
             if (pin != null) {
@@ -59,7 +59,7 @@ final class PinTable {
         deallocator.deallocateSlot(address, capacity);
     }
 
-    synchronized boolean isEmpty() {
+    public synchronized boolean isEmpty() {
         return pins.isEmpty();
     }
 }

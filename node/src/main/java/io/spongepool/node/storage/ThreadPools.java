@@ -10,14 +10,14 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** Thread pools that have no threads while they are idle. */
-final class ThreadPools {
+public final class ThreadPools {
     private static final long KEEP_ALIVE_SECONDS = 10;
     private static final long STOP_TIMEOUT_SECONDS = 5;
 
     private ThreadPools() {}
 
     /** Creates a pool that discards tasks once it is stopped. The core's byte budgets bound its queue. */
-    static ExecutorService createPool(String name, int maxThreadCount) {
+    public static ExecutorService createPool(String name, int maxThreadCount) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 maxThreadCount,
                 maxThreadCount,
@@ -31,13 +31,13 @@ final class ThreadPools {
     }
 
     /** Runs {@code task} on {@code pool} after {@code delay}. All pools share the JDK's timer thread. */
-    static void scheduleTask(Executor pool, Duration delay, Runnable task) {
+    public static void scheduleTask(Executor pool, Duration delay, Runnable task) {
         CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, pool)
                 .execute(task);
     }
 
     /** Stops {@code pool}, and returns whether its tasks finished before the timeout. */
-    static boolean stopPool(ExecutorService pool) {
+    public static boolean stopPool(ExecutorService pool) {
         pool.shutdown();
         try {
             return pool.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);

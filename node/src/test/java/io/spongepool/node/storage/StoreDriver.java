@@ -13,6 +13,7 @@ import io.spongepool.core.port.MemoryStore;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.node.buffer.NodeAllocator;
 import io.spongepool.node.runtime.CoreExecutor;
+import io.spongepool.node.storage.payload.PayloadWorkers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,49 +29,49 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Calls stores on a real core executor, and checks on close that every buffer was released. */
-final class StoreDriver implements AutoCloseable {
-    static final int KIB = 1 << 10;
-    static final int MIB = 1 << 20;
-    static final Duration TIMEOUT = Duration.ofSeconds(60);
+public final class StoreDriver implements AutoCloseable {
+    public static final int KIB = 1 << 10;
+    public static final int MIB = 1 << 20;
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     /** A chunk whose bytes derive from {@code seed}. */
-    record Chunk(long address, int length, long seed) {
-        int getCapacity() {
+    public record Chunk(long address, int length, long seed) {
+        public int getCapacity() {
             return ChunkStore.getSlotBytes(length);
         }
     }
 
-    final NodeAllocator allocator = new NodeAllocator();
-    final PayloadWorkers workers = new PayloadWorkers();
+    public final NodeAllocator allocator = new NodeAllocator();
+    public final PayloadWorkers workers = new PayloadWorkers();
     private final List<Throwable> coreErrors = new CopyOnWriteArrayList<>();
-    final CoreExecutor core = new CoreExecutor(coreErrors::add);
+    public final CoreExecutor core = new CoreExecutor(coreErrors::add);
     private long nextSeed;
 
-    static byte[] createBytes(int length, long seed) {
+    public static byte[] createBytes(int length, long seed) {
         byte[] bytes = new byte[length];
         new SplittableRandom(seed).nextBytes(bytes);
         return bytes;
     }
 
-    static byte[] consumePayload(Payload payload) {
+    public static byte[] consumePayload(Payload payload) {
         byte[] bytes = ByteBufUtil.getBytes(BufferPayload.unwrap(payload));
         payload.release();
         return bytes;
     }
 
-    Payload createPayload(byte[] bytes) {
+    public Payload createPayload(byte[] bytes) {
         return new BufferPayload(allocator.directBuffer(bytes.length).writeBytes(bytes));
     }
 
     /** A failure completes the result with an exception whose message is the {@link Failure}. */
-    <T> CompletableFuture<T> startCall(Consumer<Callback<T>> operation) {
+    public <T> CompletableFuture<T> startCall(Consumer<Callback<T>> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
         core.execute(() -> operation.accept(Callback.of(
                 result::complete, failure -> result.completeExceptionally(new IOException(failure.toString())))));
         return result.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
-    CompletableFuture<Chunk> startWrite(ChunkStore store, int length, boolean urgent) {
+    public CompletableFuture<Chunk> startWrite(ChunkStore store, int length, boolean urgent) {
         long seed = nextSeed++;
         Payload data = createPayload(createBytes(length, seed));
         return this.<Long>startCall(callback -> writePayload(store, data, urgent, callback))
@@ -85,12 +86,12 @@ final class StoreDriver implements AutoCloseable {
         }
     }
 
-    Chunk writeChunk(ChunkStore store, int length) {
+    public Chunk writeChunk(ChunkStore store, int length) {
         return startWrite(store, length, false).join();
     }
 
     /** Writes {@code count} chunks concurrently. */
-    List<Chunk> writeChunks(ChunkStore store, int count, int length) {
+    public List<Chunk> writeChunks(ChunkStore store, int count, int length) {
         List<CompletableFuture<Chunk>> writes = Stream.generate(() -> startWrite(store, length, false))
                 .limit(count)
                 .toList();
@@ -98,14 +99,14 @@ final class StoreDriver implements AutoCloseable {
     }
 
     /** Writes chunks until the store answers NO_SPACE. */
-    List<Chunk> fillStore(ChunkStore store, int length) {
+    public List<Chunk> fillStore(ChunkStore store, int length) {
         List<Chunk> chunks = new ArrayList<>();
         assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(index -> chunks.add(writeChunk(store, length))))
                 .hasMessageContaining("NO_SPACE");
         return chunks;
     }
 
-    Payload readRange(ChunkStore store, Chunk chunk, int offset, int length) {
+    public Payload readRange(ChunkStore store, Chunk chunk, int offset, int length) {
         return this.<Payload>startCall(callback -> store.read(chunk.address(), offset, length, callback))
                 .join();
     }
@@ -118,16 +119,16 @@ final class StoreDriver implements AutoCloseable {
                 .isEqualTo(-1);
     }
 
-    void verifyChunks(ChunkStore store, List<Chunk> chunks) {
+    public void verifyChunks(ChunkStore store, List<Chunk> chunks) {
         chunks.forEach(chunk -> verifyRange(store, chunk, 0, chunk.length()));
     }
 
-    static void freeChunks(ChunkStore store, List<Chunk> chunks) {
+    public static void freeChunks(ChunkStore store, List<Chunk> chunks) {
         chunks.forEach(chunk -> store.free(chunk.address(), chunk.getCapacity()));
     }
 
     /** Writes, reads and frees chunks of every size class at random, and returns those that remain. */
-    List<Chunk> runRandomWorkload(ChunkStore store, int roundCount) {
+    public List<Chunk> runRandomWorkload(ChunkStore store, int roundCount) {
         Random random = new Random(7);
         List<Chunk> chunks = new ArrayList<>();
         for (int round = 0; round < roundCount; round++) {

@@ -1,0 +1,202 @@
+package io.spongepool.core.owner.ledger;
+
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.owner.peer.DeleteBatcher;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.status.Metric;
+import io.spongepool.protocol.TierBytes;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Accounts for every copy of this owner's chunks, commits new locations and frees old ones. */
+public final class CopyLedger {
+
+    private final ByteCounter stagedBytes = new ByteCounter("staging");
+
+    /** Stripe members whose copy is missing or corrupt. */
+    private final Set<Chunk> damagedChunks = new LinkedHashSet<>();
+
+    /** The chunks in the local memory tier, oldest first. */
+    private final Set<Chunk> localMemoryChunks = new LinkedHashSet<>();
+
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final HolderTable holders;
+    private final DeleteBatcher deletes;
+    private final Trigger progress;
+
+    private final Set<Session> stagingSessions = new LinkedHashSet<>();
+    private TierBytes placedBytes = TierBytes.ZERO;
+
+    public CopyLedger(
+            NodeContext context, Capacity capacity, HolderTable holders, DeleteBatcher deletes, Trigger progress) {
+        this.context = context;
+        this.capacity = capacity;
+        this.holders = holders;
+        this.deletes = deletes;
+        this.progress = progress;
+    }
+
+    public ByteCounter getStagedBytes() {
+        return stagedBytes;
+    }
+
+    public Set<Chunk> getDamagedChunks() {
+        return damagedChunks;
+    }
+
+    public Set<Chunk> getLocalMemoryChunks() {
+        return localMemoryChunks;
+    }
+
+    public TierBytes getPlacedBytes() {
+        return placedBytes;
+    }
+
+    /** Returns the sessions that occupy staging. */
+    public Set<Session> getStagingSessions() {
+        return stagingSessions;
+    }
+
+    public long getStagingShareBytes() {
+        return context.settings.getStagingBytes() / Math.max(1, stagingSessions.size());
+    }
+
+    public void chargeStaging(Session session, long delta) {
+        stagedBytes.add(delta);
+        session.getStagedBytes().add(delta);
+        if (session.getStagedBytes().get() > 0) {
+            stagingSessions.add(session);
+        } else {
+            stagingSessions.remove(session);
+        }
+    }
+
+    /** Counts a copy at {@code location}, from the start of its write. The address is not used. */
+    public void reserveCopy(Chunk chunk, Location location) {
+        chargeCopy(chunk, location, 1);
+    }
+
+    public void unreserveCopy(Chunk chunk, Location location) {
+        chargeCopy(chunk, location, -1);
+        progress.request();
+    }
+
+    /**
+     * The second half of every move: switches {@code chunks} to their reserved {@code destinations}, logs that as one
+     * record, and only then frees the sources.
+     */
+    public void commitLocations(List<Chunk> chunks, List<Location> destinations, Supplier<LogRecord> recordFactory) {
+        List<Location> sources = new ArrayList<>(chunks.size());
+        for (int index = 0; index < chunks.size(); index++) {
+            sources.add(switchLocation(chunks.get(index), destinations.get(index)));
+        }
+        context.appendRecord(recordFactory.get());
+        for (int index = 0; index < chunks.size(); index++) {
+            freeCopy(chunks.get(index), sources.get(index));
+        }
+    }
+
+    /** Changes the tier of a copy that stays: from staging to local memory, or after its holder evicted it to disk. */
+    public void commitInPlace(Chunk chunk, Location destination) {
+        reserveCopy(chunk, destination);
+        unreserveCopy(chunk, switchLocation(chunk, destination));
+        context.appendRecord(chunk.getFile().toRecord(List.of(chunk)));
+    }
+
+    /** Adds a chunk to the indexes of its committed location. */
+    public void registerChunk(Chunk chunk) {
+        if (chunk.getLocation() instanceof Location.Remote remote) {
+            holders.getOrCreate(remote.holder()).getLease().addCopy(remote.sequence(), chunk);
+        } else if (chunk.getLocation() instanceof Location.LocalMemory) {
+            localMemoryChunks.add(chunk);
+        }
+    }
+
+    /** Frees the committed copy of a chunk whose file is deleted. */
+    public void deleteChunk(Chunk chunk) {
+        unregisterChunk(chunk);
+        freeCopy(chunk, chunk.getLocation());
+        chunk.clearLocation();
+    }
+
+    /** Frees a reserved copy that is not, or is no longer, the chunk's location. */
+    public void freeCopy(Chunk chunk, Location location) {
+        unreserveCopy(chunk, location);
+        if (location instanceof Location.MemorySlot slot) {
+            context.environment.localMemory().free(slot.address(), slot.capacity());
+        } else if (location instanceof Location.LocalDisk slot) {
+            context.environment.disk().free(slot.address(), chunk.getSlotBytes());
+        } else if (location instanceof Location.Remote remote) {
+            deletes.deleteCopy(holders.getOrCreate(remote.holder()), remote.sequence());
+        }
+    }
+
+    /** Marks a chunk for repair, unless it has moved away from {@code location} in the meantime. */
+    public void markDamaged(Chunk chunk, Location location) {
+        if (chunk.getStripe() != null
+                && !chunk.getFile().isDeleted()
+                && !(location instanceof Location.Staged)
+                && chunk.getLocation().equals(location)) {
+            chunk.setDamaged(true);
+            damagedChunks.add(chunk);
+        }
+    }
+
+    public void markCorrupt(Chunk chunk, Location location) {
+        if (!chunk.isDamaged()) {
+            context.metrics.increment(Metric.CORRUPT_CHUNKS_TOTAL);
+            context.environment
+                    .eventLog()
+                    .warn("Chunk " + chunk.getIndex() + " of file "
+                            + chunk.getFile().getId() + " is corrupt at " + location);
+        }
+        markDamaged(chunk, location);
+    }
+
+    private Location switchLocation(Chunk chunk, Location destination) {
+        Location source = chunk.getLocation();
+        if (source instanceof Location.Staged) {
+            placedBytes = placedBytes.plus(destination.tier(), chunk.getLength());
+        }
+        unregisterChunk(chunk);
+        chunk.update(chunk.getLength(), destination);
+        registerChunk(chunk);
+        return source;
+    }
+
+    private void unregisterChunk(Chunk chunk) {
+        if (chunk.isDamaged()) {
+            chunk.setDamaged(false);
+            damagedChunks.remove(chunk);
+        }
+        if (chunk.getLocation() instanceof Location.Remote remote) {
+            holders.getOrCreate(remote.holder()).getLease().removeCopy(remote.sequence());
+        } else if (chunk.getLocation() instanceof Location.LocalMemory) {
+            localMemoryChunks.remove(chunk);
+        }
+    }
+
+    private void chargeCopy(Chunk chunk, Location location, long sign) {
+        Session session = chunk.getFile().getSession();
+        if (location instanceof Location.Staged slot) {
+            chargeStaging(session, sign * slot.capacity());
+        } else if (location instanceof Location.LocalMemory slot) {
+            capacity.localMemory.add(sign * slot.capacity());
+            session.chargeMemory(sign * slot.capacity());
+        } else if (location instanceof Location.Remote remote && remote.inMemory()) {
+            session.chargeMemory(sign * chunk.getSlotBytes());
+            capacity.backing.add(remote.ownerBacked() ? sign * chunk.getSlotBytes() : 0);
+        }
+    }
+}

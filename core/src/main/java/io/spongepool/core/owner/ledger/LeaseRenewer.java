@@ -1,0 +1,106 @@
+package io.spongepool.core.owner.ledger;
+
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.common.SequenceDigest;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.owner.peer.DeleteBatcher;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.peer.RemoteHolder;
+import io.spongepool.core.owner.session.Chunk;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Renews the lease on each holder, and reconciles the holder's copies with the committed ones. */
+public final class LeaseRenewer {
+    private static final int RENEWALS_PER_LEASE = 9;
+    private static final long MAX_INTERVAL_NANOS = 5 * Durations.SECOND;
+
+    private final NodeContext context;
+    private final HolderTable holders;
+    private final OwnerIdentity identity;
+    private final CopyLedger ledger;
+    private final DeleteBatcher deletes;
+
+    public LeaseRenewer(
+            NodeContext context,
+            HolderTable holders,
+            OwnerIdentity identity,
+            CopyLedger ledger,
+            DeleteBatcher deletes) {
+        this.context = context;
+        this.holders = holders;
+        this.identity = identity;
+        this.ledger = ledger;
+        this.deletes = deletes;
+    }
+
+    public static int getLeaseMillis(CoreSettings settings) {
+        return (int) Math.min(Integer.MAX_VALUE, settings.getLeaseDuration().toMillis());
+    }
+
+    public void onTick() {
+        long intervalNanos =
+                Math.min(MAX_INTERVAL_NANOS, context.settings.getLeaseDuration().toNanos() / RENEWALS_PER_LEASE);
+        long now = context.getNanos();
+        for (RemoteHolder holder : holders.getHolders()) {
+            if (holder.getLease().isRenewalDue(now, intervalNanos)) {
+                holder.getLease().startRenewal(now);
+                renewLease(holder, 0);
+            }
+        }
+    }
+
+    private void renewLease(RemoteHolder holder, long start) {
+        // A copy at or above the oldest unresolved put may be about to be committed, so it is not compared.
+        long horizon = holder.getLease().getResolvedSequenceLimit(identity.peekSequence());
+        long digest = SequenceDigest.compute(holder.getLease().getCopies(), start, horizon, Chunk::isOwnerBacked);
+
+        holders.sendRequest(
+                holder,
+                id -> new PeerMessage.Renew(
+                        id, identity.getOwnerId(), getLeaseMillis(context.settings), start, horizon, digest),
+                RequestTable.CONTROL_TIMEOUT_NANOS,
+                reply -> {
+                    if (reply == null) {
+                        // After a whole lease without contact, expiry frees what is left.
+                        holder.getLease()
+                                .failRenewal(holder.isUnreachableFor(
+                                        context.settings.getLeaseDuration().toNanos(), context));
+                        return;
+                    }
+                    if (reply instanceof PeerMessage.Inventory inventory
+                            && inventory.end() > start
+                            && inventory.end() <= horizon) {
+                        reconcileInventory(holder, start, inventory);
+                        if (inventory.end() < horizon) {
+                            renewLease(holder, inventory.end());
+                            return;
+                        }
+                    }
+                    holder.getLease().finishRenewal();
+                });
+    }
+
+    private void reconcileInventory(RemoteHolder holder, long start, PeerMessage.Inventory inventory) {
+        Set<Long> heldSequences = new HashSet<>(inventory.sequences());
+        Set<Long> ownerBackedSequences = new HashSet<>(inventory.ownerBackedSequences());
+        new TreeMap<>(holder.getLease().getCopies().subMap(start, inventory.end())).forEach((sequence, chunk) -> {
+            if (!heldSequences.contains(sequence)) {
+                ledger.markDamaged(chunk, chunk.getLocation());
+            } else if (chunk.isOwnerBacked() && !chunk.isDamaged() && !ownerBackedSequences.contains(sequence)) {
+                ledger.commitInPlace(chunk, new Location.Remote(holder.getNode(), sequence, false, false));
+            }
+        });
+        for (long sequence : inventory.sequences()) {
+            if (!holder.getLease().getCopies().containsKey(sequence)) {
+                deletes.deleteCopy(holder, sequence);
+            }
+        }
+    }
+}

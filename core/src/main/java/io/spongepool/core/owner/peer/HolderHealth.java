@@ -1,0 +1,68 @@
+package io.spongepool.core.owner.peer;
+
+import io.spongepool.core.common.Durations;
+
+/** Whether a holder answers, and how promptly. A running time is on the clock that excludes this process's pauses. */
+final class HolderHealth {
+    private static final long MAX_SLOW_PENALTY_NANOS = 3 * Durations.SECOND;
+
+    private boolean silent;
+    private long lastReplyRunningNanos = Durations.NEVER;
+    private long failureRunningNanos = Durations.NEVER;
+    private long probeStartNanos = Durations.NEVER;
+    private long lastProbeNanos = Durations.NEVER;
+    private long slowUntilNanos = Durations.NEVER;
+
+    boolean isUnreachable() {
+        return failureRunningNanos != Durations.NEVER;
+    }
+
+    boolean isUnreachableFor(long nanos, long runningNanos) {
+        return isUnreachable() && runningNanos - failureRunningNanos >= nanos;
+    }
+
+    /** Returns whether a probe is overdue, and nothing has arrived since. */
+    boolean isSilent() {
+        return silent;
+    }
+
+    boolean isSuspect(long nowNanos) {
+        return silent || isUnreachable() || nowNanos < slowUntilNanos;
+    }
+
+    long getReplyAgeNanos(long runningNanos) {
+        return runningNanos - lastReplyRunningNanos;
+    }
+
+    void recordReply(long runningNanos) {
+        silent = false;
+        failureRunningNanos = Durations.NEVER;
+        lastReplyRunningNanos = runningNanos;
+    }
+
+    void markUnreachable(long runningNanos) {
+        failureRunningNanos = runningNanos;
+    }
+
+    /** Returns false if a probe is in flight or was sent within {@code minIntervalNanos}. */
+    boolean tryStartProbe(long nowNanos, long minIntervalNanos) {
+        if (probeStartNanos != Durations.NEVER || nowNanos - lastProbeNanos < minIntervalNanos) {
+            return false;
+        }
+        probeStartNanos = nowNanos;
+        lastProbeNanos = nowNanos;
+        return true;
+    }
+
+    /** Ends the probe. A positive {@code excessNanos}, by which it was late, makes the holder suspect for a while. */
+    void finishProbe(long nowNanos, long excessNanos) {
+        probeStartNanos = Durations.NEVER;
+        if (excessNanos > 0) {
+            slowUntilNanos = nowNanos + Math.min(4 * excessNanos, MAX_SLOW_PENALTY_NANOS);
+        }
+    }
+
+    void markSilentIfProbeOverdue(long nowNanos, long timeoutNanos) {
+        silent |= probeStartNanos != Durations.NEVER && nowNanos - probeStartNanos >= timeoutNanos;
+    }
+}

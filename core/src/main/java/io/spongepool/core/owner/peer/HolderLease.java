@@ -1,0 +1,89 @@
+package io.spongepool.core.owner.peer;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.owner.session.Chunk;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The copies that an owner has on one holder, and the state of their reconciliation. */
+public final class HolderLease {
+    private final NavigableMap<Long, Chunk> copies = new TreeMap<>();
+    private final NavigableMap<Long, Chunk> copiesView = Collections.unmodifiableNavigableMap(copies);
+    /** The sequence numbers of puts that may still be committed. Reconciliation stays below the first. */
+    private final NavigableSet<Long> unresolvedSequences = new TreeSet<>();
+    /** The holder may have a copy that {@link #copies} lacks. */
+    private boolean unreconciled;
+
+    private boolean renewing;
+    private long lastRenewalNanos = Durations.NEVER;
+
+    /** Returns a view of the committed copies, by sequence number. */
+    public NavigableMap<Long, Chunk> getCopies() {
+        return copiesView;
+    }
+
+    public void startPut(long sequence) {
+        unresolvedSequences.add(sequence);
+        unreconciled = true;
+    }
+
+    public boolean isUnresolved(long sequence) {
+        return unresolvedSequences.contains(sequence);
+    }
+
+    /** Resolves a put that the holder has rejected. */
+    public void rejectPut(long sequence) {
+        unresolvedSequences.remove(sequence);
+    }
+
+    /** Resolves a put, or gives up a copy, that the holder has or may yet store. */
+    void abandonCopy(long sequence) {
+        unresolvedSequences.remove(sequence);
+        unreconciled = true;
+    }
+
+    public void addCopy(long sequence, Chunk chunk) {
+        copies.put(sequence, chunk);
+        unresolvedSequences.remove(sequence);
+    }
+
+    public void removeCopy(long sequence) {
+        copies.remove(sequence);
+    }
+
+    /** Returns the sequence number below which every put is resolved. */
+    public long getResolvedSequenceLimit(long nextSequence) {
+        return unresolvedSequences.isEmpty() ? nextSequence : unresolvedSequences.first();
+    }
+
+    public boolean isRenewalDue(long nowNanos, long intervalNanos) {
+        return !renewing && (unreconciled || !copies.isEmpty()) && nowNanos - lastRenewalNanos >= intervalNanos;
+    }
+
+    void requestRenewal() {
+        lastRenewalNanos = Durations.NEVER;
+    }
+
+    public void startRenewal(long nowNanos) {
+        lastRenewalNanos = nowNanos;
+        unreconciled = !unresolvedSequences.isEmpty();
+        renewing = true;
+    }
+
+    public void finishRenewal() {
+        renewing = false;
+    }
+
+    /** Ends a renewal that had no answer. Unless {@code expired}, the holder may still have unknown copies. */
+    public void failRenewal(boolean expired) {
+        renewing = false;
+        unreconciled = !expired;
+    }
+
+    boolean isUnused() {
+        return !unreconciled && !renewing && copies.isEmpty() && unresolvedSequences.isEmpty();
+    }
+}

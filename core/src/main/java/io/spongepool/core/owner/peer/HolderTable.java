@@ -1,0 +1,164 @@
+package io.spongepool.core.owner.peer;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+
+/** The holders that an owner talks to. Every request updates the holder's load and health. */
+public final class HolderTable {
+    private static final long MIN_HEDGE_DELAY_NANOS = 40 * Durations.MILLISECOND;
+
+    private static final long STUCK_REQUEST_NANOS = 3 * Durations.SECOND;
+    private static final long UNREACHABLE_PROBE_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
+
+    private final NodeContext context;
+    private final RequestTable requests;
+    private final Trigger progress;
+    private final Map<NodeInfo, RemoteHolder> holders = new LinkedHashMap<>();
+    private long meanLatencyNanos = 100 * Durations.MILLISECOND;
+
+    public HolderTable(NodeContext context, RequestTable requests, Trigger progress) {
+        this.context = context;
+        this.requests = requests;
+        this.progress = progress;
+    }
+
+    public RemoteHolder getOrCreate(NodeInfo node) {
+        return holders.computeIfAbsent(node, unused -> new RemoteHolder(node, context.settings.getChunkBytes()));
+    }
+
+    boolean contains(NodeInfo node) {
+        return holders.containsKey(node);
+    }
+
+    public Collection<RemoteHolder> getHolders() {
+        return holders.values();
+    }
+
+    public void sendRequest(
+            RemoteHolder holder,
+            LongFunction<PeerMessage> factory,
+            long timeoutNanos,
+            RequestTable.ReplyHandler handler) {
+        requests.send(holder.getNode(), factory, timeoutNanos, reply -> {
+            if (reply != null) {
+                recordReply(holder, reply.load());
+            } else if (holder.getHealth().getReplyAgeNanos(context.getRunningNanos())
+                            >= RequestTable.CONTROL_TIMEOUT_NANOS
+                    && !holder.isUnreachable()) {
+                markUnreachable(holder);
+                requests.failRequestsTo(holder.getNode().address());
+            }
+            handler.onReply(reply);
+            progress.request();
+        });
+    }
+
+    /** Refreshes the holder's load, unless a probe is in flight or was sent within {@code minIntervalNanos}. */
+    void probeHolder(RemoteHolder holder, long minIntervalNanos) {
+        long startNanos = context.getNanos();
+        if (!holder.getHealth().tryStartProbe(startNanos, minIntervalNanos)) {
+            return;
+        }
+        // A probe that has to open the connection says nothing about the holder's speed.
+        boolean connected =
+                holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) < RequestTable.CONTROL_TIMEOUT_NANOS;
+        sendRequest(holder, PeerMessage.Probe::new, RequestTable.CONTROL_TIMEOUT_NANOS, reply -> {
+            long excessNanos = context.getNanos() - startNanos - getHedgeDelayNanos();
+            holder.getHealth().finishProbe(context.getNanos(), reply != null && connected ? excessNanos : 0);
+        });
+    }
+
+    /** Adds the duration of a successful put to, or get from, remote memory to the estimate of normal latency. */
+    public void recordLatency(long nanos) {
+        meanLatencyNanos += (Math.min(nanos, 2 * getHedgeDelayNanos()) - meanLatencyNanos) / 16;
+    }
+
+    public long getHedgeDelayNanos() {
+        return MIN_HEDGE_DELAY_NANOS + 2 * meanLatencyNanos;
+    }
+
+    /**
+     * Runs {@code hedge} at most once, if a request stays pending on a slow holder. A probe tells a slow holder from a
+     * disk queue, where a hedge would only add to the load of equally busy disks.
+     */
+    public void watchRequest(RemoteHolder holder, BooleanSupplier isPending, Runnable hedge) {
+        scheduleCheck(holder, context.getRunningNanos(), isPending, hedge);
+    }
+
+    public void onDisconnect(String address) {
+        for (RemoteHolder holder : holders.values()) {
+            if (holder.getNode().address().equals(address) && !holder.isUnreachable()) {
+                markUnreachable(holder);
+            }
+        }
+    }
+
+    public void onTick() {
+        holders.values().removeIf(RemoteHolder::isUnused);
+        for (RemoteHolder holder : holders.values()) {
+            if ((holder.isUnreachable() || holder.getHealth().isSilent())
+                    && !holder.getLease().getCopies().isEmpty()) {
+                probeHolder(holder, UNREACHABLE_PROBE_INTERVAL_NANOS);
+            }
+        }
+    }
+
+    public void recordReply(RemoteHolder holder, Load load) {
+        if (holder.isUnreachable() || load.incarnation() != holder.getLoad().incarnation()) {
+            // The holder may have lost copies, which the next renewal reveals.
+            holder.getLease().requestRenewal();
+        }
+        holder.setLoad(load);
+        holder.getHealth().recordReply(context.getRunningNanos());
+    }
+
+    public void updateGauges() {
+        List<RemoteHolder> holding = holders.values().stream()
+                .filter(holder -> !holder.getLease().getCopies().isEmpty())
+                .toList();
+        context.metrics.set(Metric.HOLDERS, holding.size());
+        context.metrics.set(
+                Metric.UNREACHABLE_HOLDERS,
+                holding.stream().filter(RemoteHolder::isUnreachable).count());
+    }
+
+    private void scheduleCheck(RemoteHolder holder, long startRunningNanos, BooleanSupplier isPending, Runnable hedge) {
+        context.schedule(getHedgeDelayNanos(), () -> {
+            if (!isPending.getAsBoolean()) {
+                return;
+            }
+            long now = context.getNanos();
+            holder.getHealth().markSilentIfProbeOverdue(now, getHedgeDelayNanos());
+            if (holder.isSuspect(now)
+                    || context.getRunningNanos() - startRunningNanos >= STUCK_REQUEST_NANOS + 4 * meanLatencyNanos) {
+                hedge.run();
+                progress.request();
+            } else {
+                probeHolder(holder, getHedgeDelayNanos());
+                scheduleCheck(holder, startRunningNanos, isPending, hedge);
+            }
+        });
+    }
+
+    private void markUnreachable(RemoteHolder holder) {
+        holder.getHealth().markUnreachable(context.getRunningNanos());
+        if (!holder.getLease().getCopies().isEmpty()) {
+            context.environment
+                    .eventLog()
+                    .warn("Holder " + holder.getNode().address() + " of "
+                            + holder.getLease().getCopies().size() + " chunks is unreachable");
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.spongepool.core.owner.peer;
+
+import io.spongepool.core.common.ByteSemaphore;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.NodeInfo;
+
+/** What an owner knows about one holder: its last reported load, its health, the copies on it and the open requests. */
+public final class RemoteHolder {
+    private static final int GET_WINDOW_CHUNKS = 8;
+    private static final long MIN_GET_WINDOW_BYTES = 4 << 20;
+    private static final double FILL_RATIO_TOLERANCE = 0.02;
+
+    private final NodeInfo node;
+    private final HolderHealth health = new HolderHealth();
+    private final HolderLease lease = new HolderLease();
+    private final PutWindow putWindow = new PutWindow();
+    private final ByteSemaphore getWindow;
+    private Load load = Load.NONE;
+    private boolean inWorkingSet;
+
+    RemoteHolder(NodeInfo node, int chunkBytes) {
+        this.node = node;
+        this.getWindow =
+                new ByteSemaphore("get window", Math.max(MIN_GET_WINDOW_BYTES, (long) GET_WINDOW_CHUNKS * chunkBytes));
+    }
+
+    public NodeInfo getNode() {
+        return node;
+    }
+
+    HolderHealth getHealth() {
+        return health;
+    }
+
+    public HolderLease getLease() {
+        return lease;
+    }
+
+    public PutWindow getPutWindow() {
+        return putWindow;
+    }
+
+    public ByteSemaphore getReadWindow() {
+        return getWindow;
+    }
+
+    public Load getLoad() {
+        return load;
+    }
+
+    void setLoad(Load load) {
+        this.load = load;
+    }
+
+    boolean isInWorkingSet() {
+        return inWorkingSet;
+    }
+
+    void setInWorkingSet(boolean inWorkingSet) {
+        this.inWorkingSet = inWorkingSet;
+    }
+
+    public boolean isUnreachable() {
+        return health.isUnreachable();
+    }
+
+    public boolean isUnreachableFor(long nanos, NodeContext context) {
+        return health.isUnreachableFor(nanos, context.getRunningNanos());
+    }
+
+    /** Returns whether puts and reads should avoid this holder. */
+    public boolean isSuspect(long nowNanos) {
+        return health.isSuspect(nowNanos);
+    }
+
+    public long getPutBytes() {
+        return putWindow.getTotalBytes();
+    }
+
+    public boolean isWindowOpen(int bytes, long nowNanos) {
+        return putWindow.isOpen(bytes, load.windowBytes(), nowNanos);
+    }
+
+    public long getReportedMemoryBytes(boolean ownerCanBack) {
+        return Math.max(load.lenderBackedFreeBytes(), ownerCanBack ? load.ownerBackedFreeBytes() : 0);
+    }
+
+    public long getFreeMemoryBytes(boolean ownerCanBack) {
+        return getReportedMemoryBytes(ownerCanBack) - putWindow.getMemoryBytes();
+    }
+
+    /** Returns whether this holder has both more memory in use than {@code other} and a clearly larger part of it. */
+    public boolean isFullerThan(RemoteHolder other) {
+        return getUsedMemoryBytes() > other.getUsedMemoryBytes()
+                && getFillRatio() > other.getFillRatio() + FILL_RATIO_TOLERANCE;
+    }
+
+    private long getUsedMemoryBytes() {
+        return load.lendLimitBytes() - getFreeMemoryBytes(true);
+    }
+
+    private double getFillRatio() {
+        return (double) getUsedMemoryBytes() / Math.max(1, load.lendLimitBytes());
+    }
+
+    public long getFreeDiskBytes() {
+        return load.diskFreeBytes() - putWindow.getDiskBytes();
+    }
+
+    public boolean isDiskBusy() {
+        return load.diskQueueMillis() == Load.DISK_BUSY;
+    }
+
+    boolean isUnused() {
+        return !inWorkingSet && lease.isUnused();
+    }
+}

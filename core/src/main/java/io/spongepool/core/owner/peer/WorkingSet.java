@@ -1,0 +1,295 @@
+package io.spongepool.core.owner.peer;
+
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.membership.Membership;
+import io.spongepool.core.message.Load;
+import io.spongepool.core.message.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The bounded, slowly rotating set of holders that receive an owner's new chunks. */
+public final class WorkingSet {
+    /** Samples add no holder once this multiple of the set's size has chunks, which bounds leases and connections. */
+    private static final int MAX_HOLDER_FACTOR = 4;
+
+    /** Each replacement costs a TLS handshake, and at the peak most hints of free memory are already stale. */
+    private static final int MAX_REPLACEMENTS_PER_SAMPLE = 1;
+
+    /** A candidate with this much free memory is exempt from that limit. */
+    private static final long AMPLE_CHUNK_COUNT = 128;
+
+    /**
+     * A member of whose lend limit this owner uses one part in this many gives way to a node with that much more free
+     * memory. Only large spills get there, so the handshakes are amortized. See journal/holder-choice.md.
+     */
+    private static final int HOLDER_SHARE_DIVISOR = 16;
+
+    private static final int MAX_REBALANCES_PER_SAMPLE = 8;
+
+    /** Below {@link #MAX_HOLDER_FACTOR}, so that full members can still be replaced. */
+    private static final int MAX_REBALANCE_HOLDER_FACTOR = 2;
+
+    private static final long START_UP_NANOS = 20 * Durations.SECOND;
+    private static final long ACTIVE_NANOS = Durations.SECOND;
+    private static final long ROTATION_INTERVAL_NANOS = 10 * Durations.SECOND;
+    private static final long FULL_PROBE_INTERVAL_NANOS = 300 * Durations.MILLISECOND;
+    private static final long IDLE_PROBE_INTERVAL_NANOS = 5 * Durations.SECOND;
+
+    /** What a holder offers, worst first. */
+    private enum Offer {
+        NOTHING,
+        BUSY_DISK,
+        DISK,
+        MEMORY
+    }
+
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final HolderTable holders;
+    private final Membership membership;
+    private final List<RemoteHolder> members = new ArrayList<>();
+    private long lastUseNanos = Durations.NEVER;
+    private long lastRotationNanos;
+
+    /** Cached until the next tick or sample; 0 if not computed. */
+    private int maxStripeWidth;
+
+    public WorkingSet(NodeContext context, Capacity capacity, HolderTable holders, Membership membership) {
+        this.context = context;
+        this.capacity = capacity;
+        this.holders = holders;
+        this.membership = membership;
+    }
+
+    public List<RemoteHolder> getMembers() {
+        return members;
+    }
+
+    /**
+     * Returns the widest stripe that leaves a machine out, so that repair and drain have a destination even when this
+     * node's disks are full. Machines with far less free space than the median do not count, since they fill first.
+     */
+    public int getMaxStripeWidth() {
+        if (maxStripeWidth == 0) {
+            Map<String, Long> freeBytesByMachine = new HashMap<>();
+            for (RemoteHolder member : members) {
+                if (getOffer(member) != Offer.NOTHING) {
+                    freeBytesByMachine.merge(
+                            member.getNode().machineId(),
+                            Math.max(member.getFreeMemoryBytes(true), member.getFreeDiskBytes()),
+                            Math::max);
+                }
+            }
+            List<Long> freeBytes = freeBytesByMachine.values().stream().sorted().toList();
+            long machineCount = freeBytes.stream()
+                    .filter(bytes -> bytes >= freeBytes.get(freeBytes.size() / 2) / 4)
+                    .count();
+            maxStripeWidth = (int)
+                    Math.max(capacity.getDiskFreeBytes() >= context.settings.getChunkBytes() ? 2 : 1, machineCount - 2);
+        }
+        return maxStripeWidth;
+    }
+
+    /** Notes that chunks are about to be placed. After an idle period, this opens connections and refreshes loads. */
+    public void markActive() {
+        boolean wasActive = isActive();
+        lastUseNanos = context.getRunningNanos();
+        if (!wasActive) {
+            onTick();
+        }
+    }
+
+    public void onTick() {
+        maxStripeWidth = 0;
+        if (!isActive()) {
+            return;
+        }
+        membership.refreshSample();
+        for (RemoteHolder holder : members) {
+            long intervalNanos = getOffer(holder) == Offer.MEMORY
+                            && holder.getLoad().lenderBackedFreeBytes() >= context.settings.getChunkBytes()
+                    ? IDLE_PROBE_INTERVAL_NANOS
+                    : FULL_PROBE_INTERVAL_NANOS;
+            if (holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) >= intervalNanos) {
+                holders.probeHolder(holder, intervalNanos);
+            }
+        }
+    }
+
+    public void onSample(List<Member> sample) {
+        maxStripeWidth = 0;
+        int maxHolderCount = MAX_HOLDER_FACTOR * context.settings.getWorkingSetSize();
+        long maxHintAgeNanos = 2 * context.settings.getReportInterval().toNanos();
+        int holderCount = holders.getHolders().size();
+        int replacementCount = 0;
+        int rebalanceCount = 0;
+        for (Member member : sample) {
+            boolean known = holders.contains(member.node());
+            if (!known && holderCount >= maxHolderCount) {
+                continue;
+            }
+            RemoteHolder holder = holders.getOrCreate(member.node());
+            if (holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) > maxHintAgeNanos) {
+                holder.setLoad(withoutWindow(member.load()));
+            }
+            boolean nearlyFull =
+                    holder.getFreeMemoryBytes(false) < AMPLE_CHUNK_COUNT * context.settings.getChunkBytes();
+            boolean limited = members.size() >= context.settings.getWorkingSetSize() && isActive() && nearlyFull;
+            if (!holder.isInWorkingSet()
+                    && (!limited || replacementCount < MAX_REPLACEMENTS_PER_SAMPLE)
+                    && (tryAddHolder(holder) || rotateIn(holder))) {
+                holderCount += known ? 0 : 1;
+                replacementCount += limited ? 1 : 0;
+            } else if (!nearlyFull
+                    && rebalanceCount < MAX_REBALANCES_PER_SAMPLE
+                    && (known || holderCount < MAX_REBALANCE_HOLDER_FACTOR * members.size())
+                    && tryRebalanceTo(holder)) {
+                holderCount += known ? 0 : 1;
+                rebalanceCount++;
+            }
+        }
+    }
+
+    /** Adds a holder that a sweep found, if necessary in place of a member that {@code isUseless}. */
+    public void addHolder(RemoteHolder candidate, Predicate<RemoteHolder> isUseless) {
+        if (tryAddHolder(candidate)) {
+            return;
+        }
+        for (int index = 0; index < members.size(); index++) {
+            if (isUseless.test(members.get(index))) {
+                replaceMember(index, candidate);
+                return;
+            }
+        }
+    }
+
+    /** Adds {@code candidate} if the set has a vacancy or a worse member, and returns whether it is now a member. */
+    private boolean tryAddHolder(RemoteHolder candidate) {
+        if (candidate.isInWorkingSet()) {
+            return true;
+        }
+        if (members.size() < context.settings.getWorkingSetSize()) {
+            members.add(candidate);
+            candidate.setInWorkingSet(true);
+            return true;
+        }
+        // A stripe takes one node of each machine, so a machine's further nodes must not crowd out other machines.
+        Set<String> machines = new HashSet<>();
+        int worstIndex = 0;
+        int duplicateIndex = -1;
+        for (int index = 0; index < members.size(); index++) {
+            RemoteHolder member = members.get(index);
+            Offer offer = getOffer(member);
+            if (offer.compareTo(getOffer(members.get(worstIndex))) < 0) {
+                worstIndex = index;
+            }
+            if (offer != Offer.NOTHING && !machines.add(member.getNode().machineId())) {
+                duplicateIndex = index;
+            }
+        }
+        if (getOffer(candidate).compareTo(getOffer(members.get(worstIndex))) > 0) {
+            replaceMember(worstIndex, candidate);
+        } else if (duplicateIndex >= 0
+                && machines.size() <= context.settings.getStripeWidth() + 1
+                && getOffer(candidate) != Offer.NOTHING
+                && !machines.contains(candidate.getNode().machineId())) {
+            replaceMember(duplicateIndex, candidate);
+        }
+        return candidate.isInWorkingSet();
+    }
+
+    private boolean rotateIn(RemoteHolder candidate) {
+        // A new node follows every sample, or all nodes that start together would keep the earliest members.
+        if (context.getRunningNanos() - lastRotationNanos < ROTATION_INTERVAL_NANOS
+                && (isActive() || context.getRunningNanos() > START_UP_NANOS)) {
+            return false;
+        }
+
+        int index = context.environment.random().nextInt(members.size());
+        RemoteHolder member = members.get(index);
+        if (!canReplace(member, candidate)
+                || (!isActive() && !member.getLease().getCopies().isEmpty())) {
+            return false;
+        }
+        lastRotationNanos = context.getRunningNanos();
+        replaceMember(index, candidate);
+        return true;
+    }
+
+    /** Replaces the fullest member that has its share of this owner's chunks, and returns whether there was one. */
+    private boolean tryRebalanceTo(RemoteHolder candidate) {
+        if (candidate.isInWorkingSet() || !isActive()) {
+            return false;
+        }
+        int fullestIndex = -1;
+        long minFreeBytes = Long.MAX_VALUE;
+        for (int index = 0; index < members.size(); index++) {
+            RemoteHolder member = members.get(index);
+            long shareBytes = member.getLoad().lendLimitBytes() / HOLDER_SHARE_DIVISOR;
+            long freeBytes = member.getFreeMemoryBytes(true);
+            if (freeBytes < minFreeBytes
+                    && (long) member.getLease().getCopies().size() * context.settings.getChunkBytes() >= shareBytes
+                    && candidate.getFreeMemoryBytes(true) - freeBytes > shareBytes
+                    && canReplace(member, candidate)) {
+                fullestIndex = index;
+                minFreeBytes = freeBytes;
+            }
+        }
+        if (fullestIndex >= 0) {
+            replaceMember(fullestIndex, candidate);
+        }
+        return candidate.isInWorkingSet();
+    }
+
+    /** Chunks go to this rack first, so each of its members that the set loses adds load to the others. */
+    private boolean canReplace(RemoteHolder member, RemoteHolder candidate) {
+        int order = getOffer(candidate).compareTo(getOffer(member));
+        String rack = context.self.rack();
+        return order > 0
+                || (order == 0
+                        && (candidate.getNode().rack().equals(rack)
+                                || !member.getNode().rack().equals(rack)));
+    }
+
+    private void replaceMember(int index, RemoteHolder candidate) {
+        members.set(index, candidate).setInWorkingSet(false);
+        candidate.setInWorkingSet(true);
+    }
+
+    private boolean isActive() {
+        return context.getRunningNanos() - lastUseNanos < ACTIVE_NANOS;
+    }
+
+    private Offer getOffer(RemoteHolder holder) {
+        int chunkBytes = context.settings.getChunkBytes();
+        if (holder.isUnreachable() || holder.getHealth().isSilent()) {
+            return Offer.NOTHING;
+        }
+        if (holder.getFreeMemoryBytes(capacity.getBackingFreeBytes() >= chunkBytes) >= chunkBytes) {
+            return Offer.MEMORY;
+        }
+        if (holder.getFreeDiskBytes() < chunkBytes) {
+            return Offer.NOTHING;
+        }
+        return holder.isDiskBusy() ? Offer.BUSY_DISK : Offer.DISK;
+    }
+
+    /** Only a holder's own reply opens the window beyond one chunk. */
+    private static Load withoutWindow(Load load) {
+        return new Load(
+                load.incarnation(),
+                load.lendLimitBytes(),
+                load.lenderBackedFreeBytes(),
+                load.ownerBackedFreeBytes(),
+                load.diskFreeBytes(),
+                load.diskQueueMillis(),
+                0);
+    }
+}

@@ -1,0 +1,202 @@
+package io.spongepool.core.owner.read;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.status.Metric;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Obtains a range from the chunk's own copy or by a rebuild, whichever succeeds first. */
+public final class RangeFetcher {
+    private static final long RETRY_DELAY_NANOS = 200 * Durations.MILLISECOND;
+
+    /** The rounds that may fail with two members lost before the read fails, since a read error can be transient. */
+    private static final int MAX_CONCLUSIVE_ROUNDS = 3;
+    /** Bounds a read, in leases, when holders answer probes but their data never arrives. */
+    private static final int MAX_LEASE_COUNT = 4;
+
+    public enum Mode {
+        /** For a task, whose client verifies the bytes. Waits up to a lease for unreachable holders. */
+        READ,
+        /** The same, but verifies the whole chunk here. */
+        VERIFIED_READ,
+        /** Verifies the whole chunk and tries each source once, since the caller retries. */
+        MOVE
+    }
+
+    private final NodeContext context;
+    private final HolderTable holders;
+    private final CopyLedger ledger;
+    private final CopyReader copyReader;
+    private final Rebuilder rebuilder;
+
+    public RangeFetcher(
+            NodeContext context, HolderTable holders, CopyLedger ledger, CopyReader copyReader, Rebuilder rebuilder) {
+        this.context = context;
+        this.holders = holders;
+        this.ledger = ledger;
+        this.copyReader = copyReader;
+        this.rebuilder = rebuilder;
+    }
+
+    /** Fetches {@code range}. The callback runs in a later task. */
+    public void fetchRange(ChunkRange range, Mode mode, Callback<Payload> callback) {
+        new Round(range, mode, context.getRunningNanos(), 0, callback).start();
+    }
+
+    /** One attempt at each of the two sources. */
+    private final class Round {
+        private final ChunkRange range;
+        private final Chunk chunk;
+        private final Mode mode;
+        private final long startNanos;
+        private final int conclusiveRounds;
+        private final Callback<Payload> callback;
+        private boolean copyStarted;
+        private boolean rebuildStarted;
+        private boolean finished;
+        private @Nullable Failure copyFailure;
+        private @Nullable Failure rebuildFailure;
+
+        Round(ChunkRange range, Mode mode, long startNanos, int conclusiveRounds, Callback<Payload> callback) {
+            this.range = range;
+            this.chunk = range.chunk();
+            this.mode = mode;
+            this.startNanos = startNanos;
+            this.conclusiveRounds = conclusiveRounds;
+            this.callback = callback;
+        }
+
+        void start() {
+            if (rebuilder.isSuspect(chunk) && rebuilder.hasHealthySiblings(chunk)) {
+                startRebuild();
+                context.schedule(2 * holders.getHedgeDelayNanos(), this::readCopy);
+            } else {
+                readCopy();
+            }
+        }
+
+        private void readCopy() {
+            if (finished || copyStarted) {
+                return;
+            }
+            copyStarted = true;
+            Location location = chunk.getLocation();
+            copyReader.readRange(range, Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
+            if (location instanceof Location.Remote remote && !rebuildStarted) {
+                holders.watchRequest(
+                        holders.getOrCreate(remote.holder()),
+                        () -> !finished,
+                        () -> hedgeRead(context.getRunningNanos()));
+            }
+        }
+
+        /** When several holders of a stripe look slow, the cause is usually this node, and a rebuild adds load. */
+        private void hedgeRead(long firstHedgeNanos) {
+            if (finished) {
+                return;
+            }
+            if (rebuilder.hasHealthySiblings(chunk) || context.getRunningNanos() - firstHedgeNanos > Durations.SECOND) {
+                startRebuild();
+            } else {
+                context.schedule(holders.getHedgeDelayNanos(), () -> hedgeRead(firstHedgeNanos));
+            }
+        }
+
+        private void verifyCopy(Payload data, Location location) {
+            if (mode == Mode.VERIFIED_READ && chunk.getStripe() == null) {
+                context.metrics.increment(Metric.CORRUPT_CHUNKS_TOTAL);
+                context.environment
+                        .eventLog()
+                        .warn("A task found a checksum mismatch in a read that includes " + location);
+            }
+            if (mode == Mode.READ || chunk.getStripe() == null) {
+                succeed(data);
+                return;
+            }
+            context.environment.processor().computeChecksum(data.share(), checksum -> {
+                if (checksum == chunk.getChecksum()) {
+                    succeed(data);
+                } else {
+                    data.release();
+                    ledger.markCorrupt(chunk, location);
+                    onCopyFailure(
+                            new Failure(Failure.Kind.UNAVAILABLE, "its copy in " + location.tier() + " is corrupt"));
+                }
+            });
+        }
+
+        private void onCopyFailure(Failure failure) {
+            copyFailure = failure;
+            startRebuild();
+            finishIfExhausted();
+        }
+
+        private void startRebuild() {
+            if (finished || rebuildStarted) {
+                return;
+            }
+            rebuildStarted = true;
+            rebuilder.rebuildRange(range, mode == Mode.READ, () -> !finished, Callback.of(this::succeed, failure -> {
+                rebuildFailure = failure;
+                readCopy();
+                finishIfExhausted();
+            }));
+        }
+
+        private void succeed(Payload data) {
+            if (finished) {
+                data.release();
+            } else {
+                finished = true;
+                callback.onSuccess(data);
+            }
+        }
+
+        private void finishIfExhausted() {
+            if (finished || copyFailure == null || rebuildFailure == null) {
+                return;
+            }
+            finished = true;
+            int rounds = conclusiveRounds + (mayRecover() ? 0 : 1);
+            boolean expired = context.getRunningNanos() - startNanos
+                    >= MAX_LEASE_COUNT * context.settings.getLeaseDuration().toNanos();
+            if (chunk.getFile().isDeleted()) {
+                callback.onFailure(chunk.getFile().createDeletedFailure());
+            } else if (mode == Mode.MOVE || expired || rounds >= MAX_CONCLUSIVE_ROUNDS) {
+                callback.onFailure(new Failure(
+                        Failure.Kind.UNAVAILABLE,
+                        "Chunk " + chunk.getIndex() + " of file "
+                                + chunk.getFile().getId() + " cannot be read (" + copyFailure.message()
+                                + ") or rebuilt (" + rebuildFailure.message() + ")"));
+            } else {
+                context.schedule(RETRY_DELAY_NANOS, new Round(range, mode, startNanos, rounds, callback)::start);
+            }
+        }
+
+        /** Returns whether a later round can succeed. A request that timed out proves nothing about its copy. */
+        private boolean mayRecover() {
+            List<Chunk> siblings = Rebuilder.listSiblings(chunk);
+            return !siblings.isEmpty()
+                    && (!isLost(chunk)
+                            || (!Rebuilder.CORRUPT_SIBLING.equals(rebuildFailure)
+                                    && siblings.stream().noneMatch(this::isLost)));
+        }
+
+        private boolean isLost(Chunk member) {
+            return member.isDamaged()
+                    || (member.getLocation() instanceof Location.Remote remote
+                            && holders.getOrCreate(remote.holder())
+                                    .isUnreachableFor(
+                                            context.settings.getLeaseDuration().toNanos(), context));
+        }
+    }
+}

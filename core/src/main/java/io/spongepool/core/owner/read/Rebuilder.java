@@ -1,0 +1,161 @@
+package io.spongepool.core.owner.read;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.ByteSemaphore;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.PayloadCollector;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.port.PayloadProcessor;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Reconstructs a range of a chunk from the other members of its stripe. */
+public final class Rebuilder {
+    public static final Failure CORRUPT_SIBLING =
+            new Failure(Failure.Kind.UNAVAILABLE, "another member of the stripe is corrupt");
+
+    private final NodeContext context;
+    private final HolderTable holders;
+    private final CopyLedger ledger;
+    private final CopyReader copyReader;
+    private final ReadCache cache;
+    private final ByteSemaphore buffers;
+
+    public Rebuilder(
+            NodeContext context, HolderTable holders, CopyLedger ledger, CopyReader copyReader, ReadCache cache) {
+        this.context = context;
+        this.holders = holders;
+        this.ledger = ledger;
+        this.copyReader = copyReader;
+        this.cache = cache;
+        this.buffers = new ByteSemaphore("rebuild buffers", context.settings.getReadBufferBytes() / 2);
+    }
+
+    /** Returns the other members of the chunk's committed stripe, or an empty list. */
+    public static List<Chunk> listSiblings(Chunk chunk) {
+        List<Chunk> siblings = new ArrayList<>();
+        if (chunk.getStripe() != null && !(chunk.getLocation() instanceof Location.Staged)) {
+            siblings.addAll(chunk.getStripe().getMembers());
+            siblings.remove(chunk);
+        }
+        return siblings;
+    }
+
+    /** Returns whether a read of the chunk's own copy is expected to be slow or to fail. */
+    boolean isSuspect(Chunk chunk) {
+        return chunk.isDamaged()
+                || (chunk.getLocation() instanceof Location.Remote remote
+                        && holders.getOrCreate(remote.holder()).isSuspect(context.getNanos()));
+    }
+
+    public boolean hasHealthySiblings(Chunk chunk) {
+        List<Chunk> siblings = listSiblings(chunk);
+        return !siblings.isEmpty() && siblings.stream().noneMatch(this::isSuspect);
+    }
+
+    /**
+     * Rebuilds {@code range}, unless {@code isNeeded} has become false by the time buffers are free.
+     *
+     * @param cacheLaterChunks whether a sequential reader will ask for the later members next
+     */
+    void rebuildRange(
+            ChunkRange range, boolean cacheLaterChunks, BooleanSupplier isNeeded, Callback<Payload> callback) {
+        List<ChunkRange> inputs = new ArrayList<>();
+        for (Chunk sibling : listSiblings(range.chunk())) {
+            if (sibling.getLength() > range.offset()) {
+                inputs.add(new ChunkRange(
+                        sibling, range.offset(), Math.min(range.length(), sibling.getLength() - range.offset())));
+            }
+        }
+        if (inputs.isEmpty()) {
+            callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "chunks on the task's own node have no parity"));
+            return;
+        }
+        long bytes = (long) inputs.size() * range.length();
+        Callback<Payload> completion = Callback.of(
+                data -> {
+                    buffers.release(bytes);
+                    callback.onSuccess(data);
+                },
+                failure -> {
+                    buffers.release(bytes);
+                    callback.onFailure(failure);
+                });
+        buffers.acquire(bytes, () -> {
+            if (isNeeded.getAsBoolean()) {
+                readInputs(range, inputs, cacheLaterChunks, completion);
+            } else {
+                completion.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "the rebuild was canceled"));
+            }
+        });
+    }
+
+    private void readInputs(
+            ChunkRange range, List<ChunkRange> inputs, boolean cacheLaterChunks, Callback<Payload> callback) {
+        List<Location> locations =
+                inputs.stream().map(input -> input.chunk().getLocation()).toList();
+        PayloadCollector collector = new PayloadCollector(
+                inputs.size(),
+                Callback.of(
+                        payloads -> context.environment
+                                .processor()
+                                .computeParity(
+                                        payloads, result -> verifyResult(range, inputs, locations, result, callback)),
+                        callback::onFailure));
+        for (int index = 0; index < inputs.size(); index++) {
+            ChunkRange input = inputs.get(index);
+            Callback<Payload> inputCallback = collector.createCallback(index);
+            Payload cached = cache.peekRange(input);
+            if (cached != null) {
+                inputCallback.onSuccess(cached);
+                continue;
+            }
+            if (cacheLaterChunks
+                    && input.chunk().getIndex() > range.chunk().getIndex()
+                    && !input.chunk().isInLocalMemory()
+                    && !isSuspect(input.chunk())) {
+                copyReader.readRange(
+                        input,
+                        Callback.of(
+                                data -> {
+                                    cache.offerRange(input, data);
+                                    inputCallback.onSuccess(data);
+                                },
+                                inputCallback::onFailure));
+            } else {
+                copyReader.readRange(input, inputCallback);
+            }
+        }
+    }
+
+    private void verifyResult(
+            ChunkRange range,
+            List<ChunkRange> inputs,
+            List<Location> locations,
+            PayloadProcessor.Parity result,
+            Callback<Payload> callback) {
+        if (!range.isWholeChunk() || result.checksum() == range.chunk().getChecksum()) {
+            context.metrics.add(Metric.REBUILT_BYTES_TOTAL, range.length());
+            callback.onSuccess(result.data());
+            return;
+        }
+        for (int index = 0; index < inputs.size(); index++) {
+            ChunkRange input = inputs.get(index);
+            if (input.isWholeChunk()
+                    && result.inputChecksums().get(index) != input.chunk().getChecksum()) {
+                ledger.markCorrupt(input.chunk(), locations.get(index));
+            }
+        }
+        result.data().release();
+        cache.removeFile(range.chunk().getFile());
+        callback.onFailure(CORRUPT_SIBLING);
+    }
+}

@@ -1,0 +1,162 @@
+package io.spongepool.core.owner.session;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.port.ChunkStore;
+import io.spongepool.protocol.Tier;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A range of a file, or the parity of a stripe, with its committed location. */
+public final class Chunk {
+    public static final Location NO_LOCATION = new Location.Missing();
+
+    private final OwnedFile file;
+
+    /** The position in the file's chunk list; negative for parity. */
+    private final int index;
+
+    private long offset;
+    private int length;
+
+    /** Defined for stripe members only: without parity, the client's checksums detect all that can be detected. */
+    private int checksum;
+
+    private Location location = NO_LOCATION;
+
+    private @Nullable Stripe stripe;
+
+    /** The move that has not yet been committed or canceled. */
+    private @Nullable Move move;
+
+    /** The copy at the location is missing, corrupt or unreadable. */
+    private boolean damaged;
+
+    public Chunk(OwnedFile file, int index) {
+        this.file = file;
+        this.index = index;
+    }
+
+    public OwnedFile getFile() {
+        return file;
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public long getOffset() {
+        return offset;
+    }
+
+    void setOffset(long offset) {
+        this.offset = offset;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public void setLength(int length) {
+        this.length = length;
+    }
+
+    public int getChecksum() {
+        return checksum;
+    }
+
+    public void setChecksum(int checksum) {
+        this.checksum = checksum;
+    }
+
+    public Location getLocation() {
+        return location;
+    }
+
+    public @Nullable Stripe getStripe() {
+        return stripe;
+    }
+
+    public void setStripe(@Nullable Stripe stripe) {
+        this.stripe = stripe;
+    }
+
+    public @Nullable Move getMove() {
+        return move;
+    }
+
+    public Move startMove(Move.Purpose purpose, Payload data, Callback<Move> callback) {
+        move = new Move(this, purpose, data, callback);
+        return move;
+    }
+
+    void clearMove() {
+        move = null;
+    }
+
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    public void setDamaged(boolean damaged) {
+        this.damaged = damaged;
+    }
+
+    public boolean isParity() {
+        return index < 0;
+    }
+
+    public boolean isInLocalMemory() {
+        return location.tier() == Tier.LOCAL_MEMORY;
+    }
+
+    public boolean isOwnerBacked() {
+        return location instanceof Location.Remote remote && remote.ownerBacked();
+    }
+
+    public Location.Staged getStagingSlot() {
+        return (Location.Staged) location;
+    }
+
+    public int getSlotBytes() {
+        return ChunkStore.getSlotBytes(length);
+    }
+
+    public long getEndOffset() {
+        return offset + length;
+    }
+
+    /** Sets the length and location, and keeps the session's counters consistent with them. */
+    public void update(int newLength, Location newLocation) {
+        if (!isParity()) {
+            Session session = file.getSession();
+            session.setStoredBytes(
+                    session.getStoredBytes().plus(location.tier(), -length).plus(newLocation.tier(), newLength));
+            if (length == 0 || location instanceof Location.Staged) {
+                session.setWrittenBytes(
+                        session.getWrittenBytes().plus(location.tier(), -length).plus(newLocation.tier(), newLength));
+            }
+        }
+        length = newLength;
+        location = newLocation;
+    }
+
+    /** Takes the chunk of a deleted file out of the session's stored bytes. */
+    public void clearLocation() {
+        if (!isParity()) {
+            file.getSession().setStoredBytes(file.getSession().getStoredBytes().plus(location.tier(), -length));
+        }
+        location = NO_LOCATION;
+    }
+
+    static List<LogRecord.ChunkState> toStates(List<Chunk> chunks) {
+        List<LogRecord.ChunkState> states = new ArrayList<>(chunks.size());
+        for (Chunk chunk : chunks) {
+            states.add(new LogRecord.ChunkState(chunk.index, chunk.length, chunk.checksum, chunk.location));
+        }
+        return states;
+    }
+}

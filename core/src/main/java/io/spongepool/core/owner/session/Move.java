@@ -1,0 +1,103 @@
+package io.spongepool.core.owner.session;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.log.Location;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The state of copying one chunk to a new location. {@link Mover} drives it. */
+public final class Move {
+    public enum Purpose {
+        /** Copies a staged chunk to a smaller slot in local memory. */
+        COMPACTION,
+        /** Writes a staged chunk to the local disks, without parity. */
+        LOCAL_PLACEMENT,
+        STRIPE_PLACEMENT,
+        EVICTION,
+        REPAIR
+    }
+
+    public enum State {
+        COPYING,
+        /** A copy exists at {@link #destination}, and waits for the commit. */
+        STORED,
+        FINISHED
+    }
+
+    private final Chunk chunk;
+    private final Purpose purpose;
+
+    /** Owned by the move while it is COPYING. */
+    private final Payload data;
+
+    /** Succeeds when the copy is stored, and fails if the move ends before that. */
+    private final Callback<Move> callback;
+
+    /** The machines of puts in flight and of the stored copy. */
+    private final List<String> destinationMachines = new ArrayList<>(1);
+
+    private State state = State.COPYING;
+    private Location destination = Chunk.NO_LOCATION;
+
+    /** The number of writes in flight; more than one after a hedge. */
+    private int attemptCount;
+
+    Move(Chunk chunk, Purpose purpose, Payload data, Callback<Move> callback) {
+        this.chunk = chunk;
+        this.purpose = purpose;
+        this.data = data;
+        this.callback = callback;
+    }
+
+    public Chunk getChunk() {
+        return chunk;
+    }
+
+    public Purpose getPurpose() {
+        return purpose;
+    }
+
+    public Payload getData() {
+        return data;
+    }
+
+    public Callback<Move> getCallback() {
+        return callback;
+    }
+
+    public List<String> getDestinationMachines() {
+        return destinationMachines;
+    }
+
+    public State getState() {
+        return state;
+    }
+
+    public void startAttempt() {
+        attemptCount++;
+    }
+
+    public void finishAttempt() {
+        attemptCount--;
+    }
+
+    /** Ends the move, after its commit or cancellation. */
+    public void finish() {
+        state = State.FINISHED;
+        chunk.clearMove();
+    }
+
+    public Location getDestination() {
+        return destination;
+    }
+
+    public void markStored(Location location) {
+        state = State.STORED;
+        destination = location;
+    }
+
+    public int getAttemptCount() {
+        return attemptCount;
+    }
+}

@@ -1,0 +1,176 @@
+package io.spongepool.core.owner.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.log.LogRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A spill file: consecutive chunks of varying length, some of them members of stripes. */
+public final class OwnedFile {
+    public enum State {
+        OPEN,
+
+        SEALED,
+        DELETED
+    }
+
+    private final Session session;
+    private final long id;
+    private final List<Chunk> chunks = new ArrayList<>(1);
+
+    /** The parity chunks of committed stripes, by their index. */
+    private final Map<Integer, Chunk> parityChunks = new TreeMap<>();
+
+    /** Staged chunks that take no more bytes and are not being placed. */
+    private final Deque<Chunk> readyChunks = new ArrayDeque<>(1);
+
+    /** The staged chunk that takes the next append. */
+    private @Nullable Chunk tail;
+
+    /** An append is being copied to staging. */
+    private boolean appending;
+
+    private State state = State.OPEN;
+    private long length;
+
+    /** Chunks below this offset do not wait for a full stripe. */
+    private long flushOffset;
+
+    public OwnedFile(Session session, long id) {
+        this.session = session;
+        this.id = id;
+    }
+
+    public Session getSession() {
+        return session;
+    }
+
+    public long getId() {
+        return id;
+    }
+
+    public List<Chunk> getChunks() {
+        return chunks;
+    }
+
+    public Map<Integer, Chunk> getParityChunks() {
+        return parityChunks;
+    }
+
+    public Deque<Chunk> getReadyChunks() {
+        return readyChunks;
+    }
+
+    public @Nullable Chunk getTail() {
+        return tail;
+    }
+
+    /** Adds a staged chunk, which becomes the tail. */
+    public Chunk addChunk(int chunkLength, Location.Staged slot) {
+        closeTail();
+        Chunk chunk = new Chunk(this, chunks.size());
+        chunk.setOffset(length);
+        chunk.update(chunkLength, slot);
+        chunks.add(chunk);
+        tail = chunk;
+        length += chunkLength;
+        return chunk;
+    }
+
+    /** Adds {@code byteCount} to the tail, and returns it. */
+    public Chunk extendTail(int byteCount) {
+        Chunk chunk = requireNonNull(tail);
+        chunk.update(chunk.getLength() + byteCount, chunk.getLocation());
+        length += byteCount;
+        return chunk;
+    }
+
+    /** Derives the offsets and the length from the replayed chunks. */
+    public void restoreOffsets() {
+        for (Chunk chunk : chunks) {
+            chunk.setOffset(length);
+            length += chunk.getLength();
+        }
+    }
+
+    public void discardReadyChunks() {
+        readyChunks.clear();
+        tail = null;
+    }
+
+    public boolean isAppending() {
+        return appending;
+    }
+
+    public void setAppending(boolean appending) {
+        this.appending = appending;
+    }
+
+    public void setState(State state) {
+        this.state = state;
+    }
+
+    public long getLength() {
+        return length;
+    }
+
+    public long getFlushOffset() {
+        return flushOffset;
+    }
+
+    public void setFlushOffset(long flushOffset) {
+        this.flushOffset = flushOffset;
+    }
+
+    public boolean isSealed() {
+        return state == State.SEALED;
+    }
+
+    public boolean isDeleted() {
+        return state == State.DELETED;
+    }
+
+    public void closeTail() {
+        if (tail != null) {
+            readyChunks.add(tail);
+            tail = null;
+        }
+    }
+
+    /** Returns the chunk that contains {@code offset}. */
+    public Chunk findChunk(long offset) {
+        int low = 0;
+        int high = chunks.size() - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (chunks.get(middle).getOffset() <= offset) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return chunks.get(low);
+    }
+
+    public void forEachChunk(Consumer<Chunk> action) {
+        chunks.forEach(action);
+        parityChunks.values().forEach(action);
+    }
+
+    public LogRecord toRecord(List<Chunk> changedChunks) {
+        return new LogRecord.FileUpdated(session.getNumber(), id, Chunk.toStates(changedChunks), isSealed());
+    }
+
+    public Failure createDeletedFailure() {
+        return new Failure(Failure.Kind.UNKNOWN_FILE, "File " + id + " was deleted");
+    }
+}

@@ -1,0 +1,151 @@
+package io.spongepool.core.owner.session;
+
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.TierBytes;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** The files and usage of one task attempt. */
+public final class Session {
+    private final long number;
+    private final SessionDescriptor descriptor;
+    private final Map<Long, OwnedFile> files = new LinkedHashMap<>();
+
+    /** Files with staged chunks that should be placed now. */
+    private final Set<OwnedFile> flushableFiles = new LinkedHashSet<>();
+
+    /** Files whose staged bytes wait for a full stripe, oldest first. */
+    private final Set<OwnedFile> bufferingFiles = new LinkedHashSet<>();
+
+    /** Sealed files that have been neither read nor prefetched, oldest first. */
+    private final Set<OwnedFile> unreadFiles = new LinkedHashSet<>();
+
+    private final ByteCounter stagedBytes = new ByteCounter("session staging");
+
+    /** The part of {@link #stagedBytes} that is being placed. */
+    private final ByteCounter flushingBytes = new ByteCounter("session placements");
+
+    /** Local and remote memory, parity and reservations included. */
+    final ByteCounter memoryBytes = new ByteCounter("session memory");
+
+    /** The same for all sessions of this session's user. */
+    final ByteCounter userMemoryBytes;
+
+    private TierBytes writtenBytes = TierBytes.ZERO;
+    private TierBytes storedBytes = TierBytes.ZERO;
+    /** Whether a file was read to its end since the last one was opened, which a merge does not do. */
+    private boolean finishedReadingFile;
+
+    private boolean attached;
+    private long detachNanos;
+
+    Session(long number, SessionDescriptor descriptor, ByteCounter userMemoryBytes) {
+        this.number = number;
+        this.descriptor = descriptor;
+        this.userMemoryBytes = userMemoryBytes;
+    }
+
+    public long getNumber() {
+        return number;
+    }
+
+    public SessionDescriptor getDescriptor() {
+        return descriptor;
+    }
+
+    public Map<Long, OwnedFile> getFiles() {
+        return files;
+    }
+
+    public Set<OwnedFile> getFlushableFiles() {
+        return flushableFiles;
+    }
+
+    public Set<OwnedFile> getBufferingFiles() {
+        return bufferingFiles;
+    }
+
+    public Set<OwnedFile> getUnreadFiles() {
+        return unreadFiles;
+    }
+
+    public ByteCounter getStagedBytes() {
+        return stagedBytes;
+    }
+
+    public ByteCounter getFlushingBytes() {
+        return flushingBytes;
+    }
+
+    TierBytes getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    public void setWrittenBytes(TierBytes writtenBytes) {
+        this.writtenBytes = writtenBytes;
+    }
+
+    public TierBytes getStoredBytes() {
+        return storedBytes;
+    }
+
+    void setStoredBytes(TierBytes storedBytes) {
+        this.storedBytes = storedBytes;
+    }
+
+    public boolean hasFinishedReadingFile() {
+        return finishedReadingFile;
+    }
+
+    public void setFinishedReadingFile(boolean finishedReadingFile) {
+        this.finishedReadingFile = finishedReadingFile;
+    }
+
+    public boolean isAttached() {
+        return attached;
+    }
+
+    public void attach() {
+        attached = true;
+    }
+
+    long getDetachNanos() {
+        return detachNanos;
+    }
+
+    public void detach(long nowNanos) {
+        attached = false;
+        detachNanos = nowNanos;
+    }
+
+    public boolean isWithinQuota(CoreSettings settings, long additionalBytes) {
+        return memoryBytes.get() + additionalBytes <= settings.getSessionMemoryQuotaBytes()
+                && userMemoryBytes.get() + additionalBytes <= settings.getUserMemoryQuotaBytes();
+    }
+
+    public void chargeMemory(long delta) {
+        memoryBytes.add(delta);
+        userMemoryBytes.add(delta);
+    }
+
+    public SessionStatus getStatus() {
+        return new SessionStatus(
+                descriptor.id(),
+                descriptor.taskName(),
+                descriptor.userId(),
+                descriptor.processId(),
+                files.size(),
+                writtenBytes,
+                storedBytes);
+    }
+
+    public LogRecord toRecord() {
+        return new LogRecord.SessionOpened(number, descriptor, writtenBytes);
+    }
+}

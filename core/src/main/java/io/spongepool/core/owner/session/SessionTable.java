@@ -1,0 +1,119 @@
+package io.spongepool.core.owner.session;
+
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.status.Metric;
+import io.spongepool.protocol.SessionId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Opens sessions and ends them: on request, when their process is gone, or when their container stops. */
+public final class SessionTable {
+    public static final Failure LOG_FULL = new Failure(
+            Failure.Kind.NO_SPACE, "The tmpfs of the node's memory directory has no room for the metadata log");
+
+    private static final long DETACHED_CHECK_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
+
+    /** A child process that inherited the socket keeps a dead task's session attached. */
+    private static final long ATTACHED_CHECK_INTERVAL_NANOS = 3 * Durations.SECOND;
+
+    private final NodeContext context;
+    private final Consumer<OwnedFile> fileReleaser;
+    private final Map<SessionId, Session> sessions = new LinkedHashMap<>();
+    private final Map<Integer, ByteCounter> memoryByUser = new HashMap<>();
+    private long nextNumber;
+    private long lastDetachedCheckNanos;
+    private long lastAttachedCheckNanos;
+
+    public SessionTable(NodeContext context, Consumer<OwnedFile> fileReleaser) {
+        this.context = context;
+        this.fileReleaser = fileReleaser;
+    }
+
+    public @Nullable Session find(SessionId id) {
+        return sessions.get(id);
+    }
+
+    public Collection<Session> getSessions() {
+        return sessions.values();
+    }
+
+    public void open(SessionDescriptor descriptor) {
+        context.appendRecord(add(nextNumber, descriptor).toRecord());
+    }
+
+    /** Adds a session without logging it. */
+    public Session add(long number, SessionDescriptor descriptor) {
+        nextNumber = Math.max(nextNumber, number + 1);
+        Session session = new Session(
+                number,
+                descriptor,
+                memoryByUser.computeIfAbsent(descriptor.userId(), unused -> new ByteCounter("user memory")));
+        sessions.put(descriptor.id(), session);
+        return session;
+    }
+
+    /** Removes a session without logging it or freeing its files. */
+    public void remove(Session session) {
+        sessions.remove(session.getDescriptor().id());
+    }
+
+    public void close(Session session) {
+        remove(session);
+        context.appendRecord(new LogRecord.SessionClosed(session.getNumber()));
+        session.getFiles().values().forEach(fileReleaser);
+        session.getFiles().clear();
+    }
+
+    public int reapSessions(Predicate<Session> predicate, String reason) {
+        List<Session> matches = sessions.values().stream().filter(predicate).toList();
+        for (Session session : matches) {
+            context.metrics.increment(Metric.REAPED_SESSIONS_TOTAL);
+            context.environment
+                    .eventLog()
+                    .info("Freeing " + session.getStoredBytes().getTotal() + " bytes of task "
+                            + session.getDescriptor().taskName() + ": " + reason);
+            close(session);
+        }
+        return matches.size();
+    }
+
+    public void reapDeadSessions(boolean includeAttached) {
+        reapSessions(
+                session -> (includeAttached || !session.isAttached()) && isDead(session),
+                "its process or connection is gone");
+    }
+
+    public void onTick() {
+        long now = context.getRunningNanos();
+        if (sessions.isEmpty() || now - lastDetachedCheckNanos < DETACHED_CHECK_INTERVAL_NANOS) {
+            return;
+        }
+        lastDetachedCheckNanos = now;
+        boolean includeAttached = now - lastAttachedCheckNanos >= ATTACHED_CHECK_INTERVAL_NANOS;
+        if (includeAttached) {
+            lastAttachedCheckNanos = now;
+        }
+        reapDeadSessions(includeAttached);
+    }
+
+    private boolean isDead(Session session) {
+        SessionDescriptor descriptor = session.getDescriptor();
+        if (descriptor.processId() != 0) {
+            return !context.environment.processMonitor().isAlive(descriptor.processId(), descriptor.processStartTime());
+        }
+        return !session.isAttached()
+                && context.getRunningNanos() - session.getDetachNanos()
+                        > context.settings.getDetachedSessionTimeout().toNanos();
+    }
+}

@@ -1,0 +1,53 @@
+package io.spongepool.core.owner.session;
+
+import io.spongepool.core.log.Location;
+import io.spongepool.core.log.LogRecord;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Data chunks of one file and, last, their parity. No two members are on the same remote machine. */
+public final class Stripe {
+    private final List<Chunk> members;
+
+    private Stripe(List<Chunk> members) {
+        this.members = List.copyOf(members);
+    }
+
+    public List<Chunk> getMembers() {
+        return members;
+    }
+
+    /** Makes {@code members} a stripe. */
+    public static Stripe join(List<Chunk> members) {
+        Stripe stripe = new Stripe(members);
+        members.forEach(member -> member.setStripe(stripe));
+        return stripe;
+    }
+
+    public Chunk getParity() {
+        return members.get(members.size() - 1);
+    }
+
+    /** Returns the machines that have, or are about to have, a member other than {@code chunk}. */
+    public Set<String> getOccupiedMachines(Chunk chunk) {
+        Set<String> machines = new HashSet<>();
+        for (Chunk member : members) {
+            if (member == chunk) {
+                continue;
+            }
+            if (member.getLocation() instanceof Location.Remote remote) {
+                machines.add(remote.holder().machineId());
+            }
+            if (member.getMove() != null) {
+                machines.addAll(member.getMove().getDestinationMachines());
+            }
+        }
+        return machines;
+    }
+
+    public LogRecord toRecord() {
+        OwnedFile file = getParity().getFile();
+        return new LogRecord.StripeCommitted(file.getSession().getNumber(), file.getId(), Chunk.toStates(members));
+    }
+}

@@ -1,0 +1,265 @@
+package io.spongepool.core.owner.staging;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.peer.WorkingSet;
+import io.spongepool.core.owner.placement.TierPolicy;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.Move;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.owner.session.Stripe;
+import io.spongepool.core.owner.transfer.Mover;
+import io.spongepool.core.owner.transfer.StripePlacement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/** Empties staging: takes ready chunks from sessions and files in turn, and starts their moves. */
+public final class StagingFlusher {
+    private static final long MAX_BATCH_DELAY_NANOS = 20 * Durations.MILLISECOND;
+
+    private final NodeContext context;
+    private final CopyLedger ledger;
+    private final WorkingSet workingSet;
+    private final Mover mover;
+    private final TierPolicy policy;
+    private final Trigger progress;
+    private final Set<Session> flushableSessions = new LinkedHashSet<>();
+
+    /** The ready chunks that make a file flushable: a full stripe, if staging holds a few of those. */
+    private final int flushChunkCount;
+
+    private final ByteCounter flushingBytes = new ByteCounter("placements");
+    private long lastFlushNanos = Durations.NEVER;
+    private int placementCount;
+    private int unplaceableSlotBytes;
+
+    public StagingFlusher(
+            NodeContext context,
+            CopyLedger ledger,
+            WorkingSet workingSet,
+            Mover mover,
+            TierPolicy policy,
+            Trigger progress) {
+        this.context = context;
+        this.ledger = ledger;
+        this.workingSet = workingSet;
+        this.mover = mover;
+        this.policy = policy;
+        this.progress = progress;
+        CoreSettings settings = context.settings;
+        this.flushChunkCount = (int) Math.max(
+                1, Math.min(settings.getStripeWidth(), settings.getStagingBytes() / (2L * settings.getChunkBytes())));
+    }
+
+    /** Returns the slot size for which no known tier has space, or 0 while staging can still make progress. */
+    public int getUnplaceableSlotBytes() {
+        return placementCount == 0 ? unplaceableSlotBytes : 0;
+    }
+
+    /** Takes note of new staged bytes in {@code file}. */
+    public void onStaged(OwnedFile file) {
+        while (!file.getReadyChunks().isEmpty()
+                && policy.fitsLocalMemory(file.getReadyChunks().element())) {
+            placeInLocalMemory(file.getReadyChunks().remove());
+        }
+        if (file.getChunks().size() > 2 * context.settings.getStripeWidth()) {
+            // Opens the connections while local memory fills.
+            workingSet.markActive();
+        }
+        classifyFile(file);
+    }
+
+    public void onDeleted(OwnedFile file) {
+        file.discardReadyChunks();
+        classifyFile(file);
+    }
+
+    /** Starts the placements that have room. Under {@code pressure}, partial stripes are flushed too. */
+    public void flushStaging(boolean pressure) {
+        // Tiny files are placed in batches, which share thread wake-ups and socket writes.
+        if (!pressure
+                && ledger.getStagedBytes().get() - flushingBytes.get() < context.settings.getChunkBytes()
+                && context.getNanos() - lastFlushNanos < MAX_BATCH_DELAY_NANOS) {
+            return;
+        }
+        lastFlushNanos = context.getNanos();
+        flushReadyFiles();
+        while (pressure && forcePartialStripes()) {
+            flushReadyFiles();
+        }
+    }
+
+    private void flushReadyFiles() {
+        unplaceableSlotBytes = 0;
+        if (flushableSessions.isEmpty()) {
+            return;
+        }
+        boolean waiting = false;
+        Queue<Session> sessions = new ArrayDeque<>(flushableSessions);
+        while (!sessions.isEmpty()) {
+            Session session = sessions.remove();
+            TierPolicy.Action action =
+                    placeNext(session.getFlushableFiles().iterator().next());
+            waiting |= action == TierPolicy.Action.WAIT;
+            if (action != TierPolicy.Action.WAIT
+                    && action != TierPolicy.Action.NO_SPACE
+                    && flushableSessions.remove(session)) {
+                flushableSessions.add(session);
+                sessions.add(session);
+            }
+        }
+        unplaceableSlotBytes = waiting ? 0 : unplaceableSlotBytes;
+    }
+
+    private boolean forcePartialStripes() {
+        boolean forced = false;
+        for (Session session : ledger.getStagingSessions()) {
+            boolean stalled = placementCount == 0 && flushableSessions.isEmpty();
+            boolean overShare =
+                    session.getStagedBytes().get() - session.getFlushingBytes().get()
+                            > ledger.getStagingShareBytes() * 3 / 4;
+            if (session.getFlushableFiles().isEmpty() && (stalled || overShare)) {
+                forced |= forceOldestFile(session);
+            }
+        }
+        return forced;
+    }
+
+    private boolean forceOldestFile(Session session) {
+        for (OwnedFile file : session.getBufferingFiles()) {
+            if (!file.isAppending()) {
+                file.closeTail();
+                file.setFlushOffset(file.getLength());
+                classifyFile(file);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void classifyFile(OwnedFile file) {
+        Session session = file.getSession();
+        Chunk first = file.getReadyChunks().peek();
+        boolean flushable = first != null
+                && (file.isSealed()
+                        || file.getReadyChunks().size() >= flushChunkCount
+                        || first.getOffset() < file.getFlushOffset());
+        setMembership(session.getFlushableFiles(), file, flushable);
+        setMembership(session.getBufferingFiles(), file, !flushable && (first != null || file.getTail() != null));
+        setMembership(flushableSessions, session, !session.getFlushableFiles().isEmpty());
+    }
+
+    private static <T> void setMembership(Set<T> set, T element, boolean member) {
+        if (member) {
+            set.add(element);
+        } else {
+            set.remove(element);
+        }
+    }
+
+    private TierPolicy.Action placeNext(OwnedFile file) {
+        int slotBytes = 0;
+        Iterator<Chunk> chunks = file.getReadyChunks().iterator();
+        for (int count = 0; count < context.settings.getStripeWidth() && chunks.hasNext(); count++) {
+            slotBytes = Math.max(slotBytes, chunks.next().getSlotBytes());
+        }
+        TierPolicy.Decision decision =
+                policy.decidePlacement(file.getReadyChunks().element(), slotBytes);
+        switch (decision.action()) {
+            case LOCAL_MEMORY -> placeInLocalMemory(file.getReadyChunks().remove());
+            case LOCAL_DISK -> copyLocally(file.getReadyChunks().remove(), Move.Purpose.LOCAL_PLACEMENT);
+            case STRIPE -> placeStripe(file, decision.width());
+            case NO_SPACE, WAIT -> {
+                unplaceableSlotBytes = slotBytes;
+                return decision.action();
+            }
+        }
+        file.getSession().getFlushableFiles().remove(file);
+        classifyFile(file);
+        return decision.action();
+    }
+
+    private void placeInLocalMemory(Chunk chunk) {
+        if (chunk.getStagingSlot().capacity() == chunk.getSlotBytes()) {
+            ledger.commitInPlace(
+                    chunk, new Location.LocalMemory(chunk.getStagingSlot().address(), chunk.getSlotBytes()));
+        } else {
+            copyLocally(chunk, Move.Purpose.COMPACTION);
+        }
+    }
+
+    private void copyLocally(Chunk chunk, Move.Purpose purpose) {
+        int diskBytes = purpose == Move.Purpose.LOCAL_PLACEMENT ? chunk.getSlotBytes() : 0;
+        policy.getLocalPlacementBytes().add(diskBytes);
+        Callback<Move> completion = trackPlacement(
+                List.of(chunk), () -> policy.getLocalPlacementBytes().subtract(diskBytes));
+        context.environment
+                .localMemory()
+                .read(
+                        chunk.getStagingSlot().address(),
+                        0,
+                        chunk.getLength(),
+                        Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
+    }
+
+    private void placeStripe(OwnedFile file, int width) {
+        List<Chunk> chunks = new ArrayList<>(width);
+        long totalLength = 0;
+        while (chunks.size() < width && !file.getReadyChunks().isEmpty()) {
+            totalLength += file.getReadyChunks().element().getLength();
+            chunks.add(file.getReadyChunks().remove());
+        }
+        long bytes = totalLength;
+        policy.getWindow().onStart(bytes);
+        Callback<Stripe> completion =
+                trackPlacement(chunks, () -> policy.getWindow().onFinish(bytes));
+        new StripePlacement(context, mover, chunks, Callback.of(completion::onSuccess, failure -> {
+                    if (!file.isDeleted()) {
+                        policy.recordStripeAbort();
+                    }
+                    completion.onFailure(failure);
+                }))
+                .start();
+    }
+
+    /** Counts {@code chunks} as being placed, and returns the callback that ends that. A failure requeues them. */
+    private <T> Callback<T> trackPlacement(List<Chunk> chunks, Runnable onFinish) {
+        OwnedFile file = chunks.get(0).getFile();
+        long totalCapacity = 0;
+        for (Chunk chunk : chunks) {
+            totalCapacity += chunk.getStagingSlot().capacity();
+        }
+        long stagedBytes = totalCapacity;
+        placementCount++;
+        flushingBytes.add(stagedBytes);
+        file.getSession().getFlushingBytes().add(stagedBytes);
+        Runnable finish = () -> {
+            placementCount--;
+            flushingBytes.subtract(stagedBytes);
+            file.getSession().getFlushingBytes().subtract(stagedBytes);
+            onFinish.run();
+            progress.request();
+        };
+        return Callback.of(result -> finish.run(), failure -> {
+            finish.run();
+            if (!file.isDeleted()) {
+                for (int index = chunks.size() - 1; index >= 0; index--) {
+                    file.getReadyChunks().addFirst(chunks.get(index));
+                }
+                classifyFile(file);
+            }
+        });
+    }
+}

@@ -1,0 +1,308 @@
+package io.spongepool.core.owner.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.PeerMessage.PutResult;
+import io.spongepool.core.message.PeerMessage.PutTarget;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.ledger.LeaseRenewer;
+import io.spongepool.core.owner.peer.DeleteBatcher;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.peer.RemoteHolder;
+import io.spongepool.core.owner.placement.Destination;
+import io.spongepool.core.owner.placement.DestinationSelector;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.Move;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one move operation, for placement, eviction, repair and drain: copies a chunk to a destination, tries another if
+ * that one refuses or is slow, and commits when the caller says so.
+ */
+public final class Mover {
+    private static final long BUSY_BACKOFF_NANOS = 50 * Durations.MILLISECOND;
+
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final HolderTable holders;
+    private final OwnerIdentity identity;
+    private final CopyLedger ledger;
+    private final DeleteBatcher deletes;
+    private final DestinationSelector selector;
+    private final Trigger progress;
+    private final Set<Move> waitingMoves = new LinkedHashSet<>();
+
+    public Mover(
+            NodeContext context,
+            Capacity capacity,
+            HolderTable holders,
+            OwnerIdentity identity,
+            CopyLedger ledger,
+            DeleteBatcher deletes,
+            DestinationSelector selector,
+            Trigger progress) {
+        this.context = context;
+        this.capacity = capacity;
+        this.holders = holders;
+        this.identity = identity;
+        this.ledger = ledger;
+        this.deletes = deletes;
+        this.selector = selector;
+        this.progress = progress;
+    }
+
+    /** Starts copying {@code data}, the verified bytes of {@code chunk}. The callback runs in a later task. */
+    void startMove(Chunk chunk, Move.Purpose purpose, Payload data, Callback<Move> callback) {
+        waitingMoves.add(chunk.startMove(purpose, data, callback));
+        progress.request();
+    }
+
+    /** Atomically commits the stored moves of {@code chunks}. */
+    void commitMoves(List<Chunk> chunks, Supplier<LogRecord> recordFactory) {
+        List<Location> destinations = new ArrayList<>(chunks.size());
+        for (Chunk chunk : chunks) {
+            Move move = requireNonNull(chunk.getMove());
+            if (move.getState() != Move.State.STORED) {
+                throw new IllegalStateException("Cannot commit a move in state " + move.getState());
+            }
+            destinations.add(move.getDestination());
+            move.finish();
+        }
+        ledger.commitLocations(chunks, destinations, recordFactory);
+    }
+
+    /** Copies and commits a single chunk. */
+    public void moveChunk(Chunk chunk, Move.Purpose purpose, Payload data, Callback<Move> callback) {
+        if (chunk.getFile().isDeleted()) {
+            data.release();
+            callback.onFailure(chunk.getFile().createDeletedFailure());
+            return;
+        }
+        startMove(
+                chunk,
+                purpose,
+                data,
+                Callback.of(
+                        move -> {
+                            commitMoves(List.of(chunk), () -> chunk.getFile().toRecord(List.of(chunk)));
+                            callback.onSuccess(move);
+                        },
+                        callback::onFailure));
+    }
+
+    /** Ends the chunk's move, if any, and frees its copy. A move that was still copying reports {@code reason}. */
+    public void cancelMove(Chunk chunk, Failure reason) {
+        Move move = chunk.getMove();
+        if (move == null) {
+            return;
+        }
+
+        boolean stored = move.getState() == Move.State.STORED;
+        move.finish();
+        if (stored) {
+            ledger.freeCopy(chunk, move.getDestination());
+        } else {
+            waitingMoves.remove(move);
+            move.getData().release();
+            move.getCallback().onFailure(reason);
+        }
+    }
+
+    public int countWaitingPlacements() {
+        int count = 0;
+        for (Move move : waitingMoves) {
+            count += move.getPurpose() == Move.Purpose.STRIPE_PLACEMENT && move.getAttemptCount() == 0 ? 1 : 0;
+        }
+        return count;
+    }
+
+    public void dispatchWaitingMoves() {
+        if (waitingMoves.isEmpty()) {
+            return;
+        }
+        List<Move> moves = new ArrayList<>(waitingMoves);
+        moves.sort(Comparator.comparing(move -> move.getPurpose() != Move.Purpose.EVICTION));
+        for (Move move : moves) {
+            if (move.getState() == Move.State.COPYING) {
+                dispatchMove(move);
+            }
+        }
+    }
+
+    private void dispatchMove(Move move) {
+        Destination destination = selector.selectDestination(move.getChunk(), move.getPurpose());
+        if (destination == Destination.Local.NO_SPACE && move.getAttemptCount() == 0) {
+            cancelMove(move.getChunk(), new Failure(Failure.Kind.NO_SPACE, "No destination has space for the chunk"));
+        }
+        if (destination == Destination.Local.NO_SPACE || destination == Destination.Local.WAIT) {
+            return;
+        }
+        waitingMoves.remove(move);
+        move.startAttempt();
+        if (destination instanceof Destination.Remote remote) {
+            putToHolder(move, remote.holder(), remote.target());
+        } else if (destination == Destination.Local.DISK) {
+            writeToDisk(move);
+        } else {
+            writeToMemory(move);
+        }
+    }
+
+    private void writeToMemory(Move move) {
+        int slotBytes = move.getChunk().getSlotBytes();
+        Location reservation = new Location.LocalMemory(0, slotBytes);
+        ledger.reserveCopy(move.getChunk(), reservation);
+        context.environment
+                .localMemory()
+                .write(
+                        move.getData().share(),
+                        slotBytes,
+                        Callback.of(
+                                address -> onStored(move, new Location.LocalMemory(address, slotBytes)), failure -> {
+                                    ledger.unreserveCopy(move.getChunk(), reservation);
+                                    capacity.recordMemoryFailure();
+                                    onAttemptFailed(move);
+                                }));
+    }
+
+    private void writeToDisk(Move move) {
+        int slotBytes = move.getChunk().getSlotBytes();
+        selector.getDiskQueueBytes().add(slotBytes);
+        context.environment
+                .disk()
+                .write(
+                        move.getData().share(),
+                        move.getPurpose() == Move.Purpose.EVICTION,
+                        Callback.of(
+                                address -> {
+                                    selector.getDiskQueueBytes().subtract(slotBytes);
+                                    onStored(move, new Location.LocalDisk(address));
+                                },
+                                failure -> {
+                                    selector.getDiskQueueBytes().subtract(slotBytes);
+                                    capacity.recordDiskFailure();
+                                    onAttemptFailed(move);
+                                }));
+    }
+
+    private void putToHolder(Move move, RemoteHolder holder, PutTarget target) {
+        Chunk chunk = move.getChunk();
+        // Each attempt has its own number, so that a late delete never hits a chunk that moved away and back.
+        long sequence = identity.allocateSequence();
+        Location.Remote reservation = new Location.Remote(
+                holder.getNode(), sequence, target != PutTarget.DISK, target == PutTarget.MEMORY_OWNER_BACKED);
+
+        ledger.reserveCopy(chunk, reservation);
+        holder.getPutWindow().addBytes(reservation.inMemory(), chunk.getSlotBytes());
+        holder.getLease().startPut(sequence);
+        move.getDestinationMachines().add(holder.getNode().machineId());
+        long startNanos = context.getNanos();
+        holders.sendRequest(
+                holder,
+                id -> new PeerMessage.Put(
+                        id,
+                        identity.getOwnerId(),
+                        sequence,
+                        target,
+                        LeaseRenewer.getLeaseMillis(context.settings),
+                        chunk.getChecksum(),
+                        move.getData().share()),
+                RequestTable.DATA_TIMEOUT_NANOS,
+                reply -> {
+                    holder.getPutWindow().addBytes(reservation.inMemory(), -chunk.getSlotBytes());
+                    ledger.unreserveCopy(chunk, reservation);
+                    if (reply != null && reservation.inMemory()) {
+                        holders.recordLatency(context.getNanos() - startNanos);
+                    }
+                    onPutResult(
+                            move,
+                            holder,
+                            sequence,
+                            reply instanceof PeerMessage.PutReply putReply ? putReply.result() : null);
+                });
+        holders.watchRequest(
+                holder,
+                () -> move.getState() == Move.State.COPYING && holder.getLease().isUnresolved(sequence),
+                () -> {
+                    context.metrics.increment(Metric.HEDGED_PLACEMENTS_TOTAL);
+                    waitingMoves.add(move);
+                });
+    }
+
+    private void onPutResult(Move move, RemoteHolder holder, long sequence, @Nullable PutResult result) {
+        boolean rejected = result == PutResult.BUSY || result == PutResult.FULL;
+        if (result != null && !rejected && !isMachineOccupied(move.getChunk(), holder)) {
+            Location location = new Location.Remote(
+                    holder.getNode(),
+                    sequence,
+                    result != PutResult.STORED_ON_DISK,
+                    result == PutResult.STORED_OWNER_BACKED);
+            ledger.reserveCopy(move.getChunk(), location);
+            context.metrics.increment(Metric.REMOTE_PLACEMENTS_TOTAL);
+            onStored(move, location);
+            return;
+        }
+        if (rejected) {
+            context.metrics.increment(Metric.REJECTED_PLACEMENTS_TOTAL);
+            holder.getLease().rejectPut(sequence);
+        } else {
+            deletes.deleteCopy(holder, sequence);
+        }
+        if (result != PutResult.FULL) {
+            holder.getPutWindow().closeUntil(context.getNanos() + BUSY_BACKOFF_NANOS);
+            context.schedule(BUSY_BACKOFF_NANOS, progress::request);
+        }
+        move.getDestinationMachines().remove(holder.getNode().machineId());
+        onAttemptFailed(move);
+    }
+
+    private static boolean isMachineOccupied(Chunk chunk, RemoteHolder holder) {
+        return chunk.getStripe() != null
+                && chunk.getStripe()
+                        .getOccupiedMachines(chunk)
+                        .contains(holder.getNode().machineId());
+    }
+
+    private void onStored(Move move, Location location) {
+        move.finishAttempt();
+        progress.request();
+        if (move.getState() != Move.State.COPYING) {
+            ledger.freeCopy(move.getChunk(), location);
+            if (location instanceof Location.Remote remote) {
+                move.getDestinationMachines().remove(remote.holder().machineId());
+            }
+            return;
+        }
+        waitingMoves.remove(move);
+        move.markStored(location);
+        move.getData().release();
+        move.getCallback().onSuccess(move);
+    }
+
+    private void onAttemptFailed(Move move) {
+        move.finishAttempt();
+        progress.request();
+        if (move.getState() == Move.State.COPYING) {
+            waitingMoves.add(move);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.spongepool.core.owner.transfer;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Capacity;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.peer.RemoteHolder;
+import io.spongepool.core.owner.placement.CapacitySweep;
+import io.spongepool.core.owner.placement.Destination;
+import io.spongepool.core.owner.placement.DestinationSelector;
+import io.spongepool.core.owner.read.RangeFetcher;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.owner.session.Move;
+import io.spongepool.core.status.Metric;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Moves placed chunks: off a holder that reclaims or drains, out of a shrinking local pool, and for repair. */
+public final class Relocator {
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final CopyLedger ledger;
+    private final DestinationSelector selector;
+    private final CapacitySweep sweep;
+    private final RangeFetcher fetcher;
+    private final Mover mover;
+    private final Trigger progress;
+
+    /** Go first, because only this node's disks are reserved for them. */
+    private final Set<Chunk> ownerBackedEvictions = new LinkedHashSet<>();
+
+    private final Set<Chunk> otherEvictions = new LinkedHashSet<>();
+    private final Set<Chunk> movingChunks = new HashSet<>();
+    private final ByteCounter evictionBytes = new ByteCounter("eviction buffers");
+    private final ByteCounter localEvictionBytes = new ByteCounter("local evictions");
+
+    public Relocator(
+            NodeContext context,
+            Capacity capacity,
+            CopyLedger ledger,
+            DestinationSelector selector,
+            CapacitySweep sweep,
+            RangeFetcher fetcher,
+            Mover mover,
+            Trigger progress) {
+        this.context = context;
+        this.capacity = capacity;
+        this.ledger = ledger;
+        this.selector = selector;
+        this.sweep = sweep;
+        this.fetcher = fetcher;
+        this.mover = mover;
+        this.progress = progress;
+    }
+
+    /** Returns the buffer budget of evictions, and separately that of repairs. */
+    long getBufferLimitBytes() {
+        return context.settings.getReadBufferBytes() / 4;
+    }
+
+    public void onEvict(RemoteHolder holder, List<Long> sequences) {
+        for (long sequence : sequences) {
+            Chunk chunk = holder.getLease().getCopies().get(sequence);
+            if (chunk != null && !movingChunks.contains(chunk)) {
+                (chunk.isOwnerBacked() ? ownerBackedEvictions : otherEvictions).add(chunk);
+            }
+        }
+        progress.request();
+    }
+
+    /** Starts queued evictions. With {@code tmpfsFull}, local memory yields its slots to staging. */
+    public void startEvictions(boolean tmpfsFull) {
+        startRemoteEvictions(ownerBackedEvictions);
+        startRemoteEvictions(otherEvictions);
+        long excessBytes = Math.min(
+                getBufferLimitBytes(), capacity.localMemory.get() - (tmpfsFull ? 0 : capacity.getPoolLimitBytes()));
+        if (excessBytes <= 0) {
+            return;
+        }
+        for (Chunk chunk : ledger.getLocalMemoryChunks()) {
+            if (localEvictionBytes.get() >= excessBytes
+                    || (!movingChunks.contains(chunk)
+                            && !relocateChunk(chunk, Move.Purpose.EVICTION, localEvictionBytes))) {
+                break;
+            }
+        }
+    }
+
+    /** Fetches, verifies and moves a chunk. Returns false if it is deleted, already moving or has no destination. */
+    boolean relocateChunk(Chunk chunk, Move.Purpose purpose, ByteCounter buffers) {
+        return relocateChunk(
+                chunk,
+                purpose,
+                buffers,
+                callback -> fetcher.fetchRange(ChunkRange.ofWholeChunk(chunk), RangeFetcher.Mode.MOVE, callback));
+    }
+
+    /** The same with the verified bytes from {@code source}, which is called before this method returns or never. */
+    boolean relocateChunk(Chunk chunk, Move.Purpose purpose, ByteCounter buffers, Consumer<Callback<Payload>> source) {
+        if (chunk.getFile().isDeleted() || movingChunks.contains(chunk)) {
+            return false;
+        }
+        if (selector.selectDestination(chunk, purpose) == Destination.Local.NO_SPACE) {
+            if (chunk.getStripe() != null) {
+                sweep.requestSweep(chunk.getSlotBytes());
+            }
+            return false;
+        }
+        movingChunks.add(chunk);
+        buffers.add(chunk.getSlotBytes());
+        Runnable finish = () -> {
+            movingChunks.remove(chunk);
+            buffers.subtract(chunk.getSlotBytes());
+            progress.request();
+        };
+        Callback<Move> completion = Callback.of(
+                move -> {
+                    ownerBackedEvictions.remove(chunk);
+                    otherEvictions.remove(chunk);
+                    if (purpose == Move.Purpose.REPAIR) {
+                        context.metrics.increment(Metric.REPAIRED_CHUNKS_TOTAL);
+                    } else {
+                        context.metrics.add(Metric.MOVED_BYTES_TOTAL, chunk.getLength());
+                    }
+                    finish.run();
+                },
+                failure -> finish.run());
+        source.accept(Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
+        return true;
+    }
+
+    /** A chunk that cannot move now is dropped from the queue, since its holder asks again. */
+    private void startRemoteEvictions(Set<Chunk> queue) {
+        while (!queue.isEmpty() && evictionBytes.get() < getBufferLimitBytes()) {
+            Chunk chunk = queue.iterator().next();
+            queue.remove(chunk);
+            relocateChunk(chunk, Move.Purpose.EVICTION, evictionBytes);
+        }
+    }
+}

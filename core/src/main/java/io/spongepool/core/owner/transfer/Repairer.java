@@ -1,0 +1,136 @@
+package io.spongepool.core.owner.transfer;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.peer.RemoteHolder;
+import io.spongepool.core.owner.read.Rebuilder;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.owner.session.Move;
+import io.spongepool.core.owner.session.Stripe;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Restores the redundancy of stripes with a damaged member, or with one whose holder stays unreachable. */
+public final class Repairer {
+    private static final long SCAN_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
+
+    /** While tasks use the link, repair is guaranteed this fraction of it. */
+    private static final int GUARANTEED_SHARE_DIVISOR = 12;
+
+    private final NodeContext context;
+    private final HolderTable holders;
+    private final CopyLedger ledger;
+    private final Rebuilder rebuilder;
+    private final Relocator relocator;
+    private final Queue<Chunk> queue = new ArrayDeque<>();
+    private final ByteCounter repairBytes = new ByteCounter("repair buffers");
+    private final ByteCounter readRepairBytes = new ByteCounter("read repair buffers");
+    private long lastScanNanos = Durations.NEVER;
+    private long lastTaskBytes;
+    private long taskBytesPerTick;
+
+    /** The bytes that repair may still fetch in this tick. */
+    private long creditBytes;
+
+    public Repairer(
+            NodeContext context, HolderTable holders, CopyLedger ledger, Rebuilder rebuilder, Relocator relocator) {
+        this.context = context;
+        this.holders = holders;
+        this.ledger = ledger;
+        this.rebuilder = rebuilder;
+        this.relocator = relocator;
+    }
+
+    public void onTick() {
+        // Repair mostly receives, so it competes with tasks' reads and hardly with their writes.
+        long taskBytes = context.metrics.get(Metric.READ_BYTES_TOTAL);
+        taskBytesPerTick = Math.max(taskBytes - lastTaskBytes, taskBytesPerTick * 7 / 8);
+        lastTaskBytes = taskBytes;
+        long linkBytes = Durations.getBytesIn(NodeContext.TICK_NANOS, context.settings.getLinkBytesPerSecond());
+        creditBytes = Math.min(0, creditBytes)
+                + Math.max(1 + linkBytes / GUARANTEED_SHARE_DIVISOR, linkBytes - 2 * taskBytesPerTick);
+        if (queue.isEmpty() && context.getNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS) {
+            lastScanNanos = context.getNanos();
+            queue.addAll(ledger.getDamagedChunks());
+            for (RemoteHolder holder : holders.getHolders()) {
+                if (isOverdue(holder)) {
+                    queue.addAll(holder.getLease().getCopies().values());
+                }
+            }
+        }
+    }
+
+    public void startRepairs() {
+        // Each repair also holds a whole stripe of rebuild buffers, of which tasks' reads need their share.
+        long limitBytes = Math.max(1, relocator.getBufferLimitBytes() / context.settings.getStripeWidth());
+        while (!queue.isEmpty() && creditBytes > 0 && repairBytes.get() < limitBytes) {
+            Chunk chunk = queue.remove();
+            if (isRepairable(chunk) && relocator.relocateChunk(chunk, Move.Purpose.REPAIR, repairBytes)) {
+                creditBytes -=
+                        (long) chunk.getLength() * Rebuilder.listSiblings(chunk).size();
+            }
+        }
+    }
+
+    /** Stores a chunk that a task's read has rebuilt, which needs no further fetch. Borrows {@code data}. */
+    public void onRangeRead(ChunkRange range, Payload data) {
+        Chunk chunk = range.chunk();
+        if (range.isWholeChunk() && needsRepair(chunk) && readRepairBytes.get() < relocator.getBufferLimitBytes()) {
+            relocator.relocateChunk(
+                    chunk,
+                    Move.Purpose.REPAIR,
+                    readRepairBytes,
+                    callback -> verifyChunk(chunk, data.share(), callback));
+        }
+    }
+
+    public int countDegradedStripes() {
+        Set<@Nullable Stripe> stripes = new HashSet<>();
+        ledger.getDamagedChunks().forEach(chunk -> stripes.add(chunk.getStripe()));
+        for (RemoteHolder holder : holders.getHolders()) {
+            if (holder.isUnreachable()) {
+                holder.getLease().getCopies().values().forEach(chunk -> stripes.add(chunk.getStripe()));
+            }
+        }
+        return stripes.size();
+    }
+
+    private void verifyChunk(Chunk chunk, Payload data, Callback<Payload> callback) {
+        context.environment.processor().computeChecksum(data.share(), checksum -> {
+            if (checksum == chunk.getChecksum()) {
+                callback.onSuccess(data);
+            } else {
+                data.release();
+                callback.onFailure(Rebuilder.CORRUPT_SIBLING);
+            }
+        });
+    }
+
+    private boolean needsRepair(Chunk chunk) {
+        return chunk.isDamaged()
+                || (chunk.getLocation() instanceof Location.Remote remote
+                        && isOverdue(holders.getOrCreate(remote.holder())));
+    }
+
+    private boolean isRepairable(Chunk chunk) {
+        // A read error may have been transient, so a stripe with two damaged members is still tried now and then.
+        return needsRepair(chunk)
+                && (rebuilder.hasHealthySiblings(chunk)
+                        || context.environment.random().nextInt(16) == 0);
+    }
+
+    private boolean isOverdue(RemoteHolder holder) {
+        return holder.isUnreachableFor(context.settings.getRepairDelay().toNanos(), context);
+    }
+}

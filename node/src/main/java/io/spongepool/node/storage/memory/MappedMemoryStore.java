@@ -1,0 +1,164 @@
+package io.spongepool.node.storage.memory;
+
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.port.ChunkStore;
+import io.spongepool.core.port.MemoryStore;
+import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.buffer.CopyablePayload;
+import io.spongepool.node.storage.PinTable;
+import io.spongepool.node.storage.payload.PayloadWorkers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Slots in mapped memory. A read is a view that pins its slot, and may be released on any thread. */
+public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
+    /** Unused memory is released after one to two intervals. With a lease of 45 s, cleanup then takes under 60 s. */
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(4);
+
+    private final SegmentTable segments;
+    private final SlotAllocator allocator;
+    private final PinTable pins;
+    private final Executor workers;
+    /** Runs the copies to resident slots, which do not block. */
+    private final Executor copyExecutor;
+
+    private final Executor core;
+    private final AtomicInteger pendingWriteCount = new AtomicInteger();
+
+    public MappedMemoryStore(
+            SegmentSource source, Duration idleInterval, Executor workers, Executor copyExecutor, Executor core)
+            throws IOException {
+        this.segments = new SegmentTable(source);
+        this.allocator = new SlotAllocator(segments, idleInterval);
+        this.pins = new PinTable(allocator::freeSlot);
+        this.workers = workers;
+        this.copyExecutor = copyExecutor;
+        this.core = core;
+    }
+
+    /** Opens the store in the tmpfs directory {@code memoryDirectory}, whose contents outlive the process. */
+    public static MappedMemoryStore openLocal(Path memoryDirectory, Executor workers, Executor core)
+            throws IOException {
+        return new MappedMemoryStore(new TmpfsSegmentSource(memoryDirectory), IDLE_INTERVAL, workers, workers, core);
+    }
+
+    /** Opens a store in anonymous memory, which the kernel frees when the process ends. */
+    public static MappedMemoryStore openLent(Executor workers, Executor copyExecutor, Executor core)
+            throws IOException {
+        return new MappedMemoryStore(index -> new AnonymousSegment(), IDLE_INTERVAL, workers, copyExecutor, core);
+    }
+
+    @Override
+    public void write(Payload data, int capacity, Callback<Long> callback) {
+        if (!isValidCapacity(capacity) || data.length() > capacity) {
+            throw new IllegalArgumentException("Invalid capacity " + capacity + " for " + data.length() + " bytes");
+        }
+        pendingWriteCount.incrementAndGet();
+        long spareAddress = allocator.allocateSpareSlot(capacity);
+        if (spareAddress != BuddySet.NONE) {
+            PayloadWorkers.runTask(copyExecutor, data.length(), () -> completeWrite(data, spareAddress, callback));
+            return;
+        }
+        workers.execute(() -> {
+            try {
+                completeWrite(data, allocator.allocateSlot(capacity), callback);
+            } catch (IOException e) {
+                data.release();
+                pendingWriteCount.decrementAndGet();
+                core.execute(() -> callback.onFailure(new Failure(
+                        Failure.Kind.NO_SPACE, "Cannot allocate " + capacity + " bytes of memory: " + e.getMessage())));
+            }
+        });
+    }
+
+    private void completeWrite(Payload data, long address, Callback<Long> callback) {
+        copyAndRelease(data, address);
+        pendingWriteCount.decrementAndGet();
+        core.execute(() -> callback.onSuccess(address));
+    }
+
+    @Override
+    public void append(long address, int offset, Payload data, Runnable onComplete) {
+        pins.pinSlot(address);
+        PayloadWorkers.runTask(workers, data.length(), () -> {
+            copyAndRelease(data, address + offset);
+            pins.unpinSlot(address);
+            core.execute(onComplete);
+        });
+    }
+
+    @Override
+    public void read(long address, int offset, int length, Callback<Payload> callback) {
+        Payload view = new BufferPayload(
+                new SlotView(address, segments.slice(address, offset + length).position(offset)));
+        pins.pinSlot(address);
+        core.execute(() -> callback.onSuccess(view));
+    }
+
+    @Override
+    public void free(long address, int capacity) {
+        pins.freeSlot(address, capacity);
+    }
+
+    @Override
+    public boolean restore(long address, int capacity) {
+        return isValidCapacity(capacity) && allocator.restoreSlot(address, capacity);
+    }
+
+    @Override
+    public void finishRestore() {
+        allocator.finishRestore();
+    }
+
+    @Override
+    public void setResidentLimit(long bytes) {
+        allocator.setResidentLimit(bytes);
+    }
+
+    /** Thread-safe. */
+    @Override
+    public long getResidentBytes() {
+        return allocator.getResidentBytes();
+    }
+
+    /** Keeps the files. Memory that a payload or a worker still uses stays mapped until the process ends. */
+    @Override
+    public void close() {
+        if (allocator.stopBackgroundTasks() && pendingWriteCount.get() == 0 && pins.isEmpty()) {
+            segments.unmapSegments();
+        }
+    }
+
+    private void copyAndRelease(Payload data, long address) {
+        ((CopyablePayload) data).copyTo(segments.slice(address, data.length()));
+        data.release();
+    }
+
+    private static boolean isValidCapacity(int capacity) {
+        return capacity <= CoreSettings.MAX_CHUNK_BYTES && capacity == ChunkStore.getSlotBytes(capacity);
+    }
+
+    private final class SlotView extends UnpooledDirectByteBuf {
+        private final long address;
+
+        SlotView(long address, ByteBuffer range) {
+            super(UnpooledByteBufAllocator.DEFAULT, range, range.remaining());
+            this.address = address;
+        }
+
+        @Override
+        protected void deallocate() {
+            super.deallocate();
+            pins.unpinSlot(address);
+        }
+    }
+}

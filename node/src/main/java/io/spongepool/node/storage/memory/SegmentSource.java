@@ -1,0 +1,31 @@
+package io.spongepool.node.storage.memory;
+
+import io.spongepool.node.os.MemoryMapping;
+import java.io.IOException;
+import java.util.Map;
+
+/** Where the segments of a memory store come from. Methods can block. */
+public interface SegmentSource {
+    int SEGMENT_BYTES = 64 << 20;
+
+    /** A mapping of {@link #SEGMENT_BYTES}. Threads may work on disjoint ranges concurrently. */
+    interface Segment {
+        MemoryMapping getMapping();
+
+        /** Backs a range with pages, so that no later access to it faults. Its contents are lost. */
+        void populateRange(int offset, int length) throws IOException;
+
+        /** Returns the pages of a range to the operating system. */
+        void releaseRange(int offset, int length);
+    }
+
+    Segment createSegment(long index) throws IOException;
+
+    /** Maps the segments that the previous process left, by index. */
+    default Map<Long, Segment> openExistingSegments() throws IOException {
+        return Map.of();
+    }
+
+    /** Deletes what remains of an unmapped segment. */
+    default void deleteSegment(long index) throws IOException {}
+}

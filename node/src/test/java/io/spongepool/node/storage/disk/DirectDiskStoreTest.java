@@ -1,0 +1,311 @@
+package io.spongepool.node.storage.disk;
+
+import static io.spongepool.node.storage.StoreDriver.KIB;
+import static io.spongepool.node.storage.StoreDriver.MIB;
+import static io.spongepool.node.storage.StoreDriver.TIMEOUT;
+import static io.spongepool.node.storage.StoreDriver.freeChunks;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.spongepool.core.api.Payload;
+import io.spongepool.node.os.TestMount;
+import io.spongepool.node.os.TmpfsDirectoryFactory;
+import io.spongepool.node.storage.StoreDriver;
+import io.spongepool.node.storage.StoreDriver.Chunk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectDiskStoreTest {
+    private static final long WRITE_RATE = 200 * MIB;
+
+    @TempDir
+    Path root;
+
+    private final StoreDriver driver = new StoreDriver();
+    private DirectDiskStore store;
+
+    @AfterEach
+    void closeStore() {
+        if (store != null) {
+            store.close();
+        }
+        driver.close();
+    }
+
+    @Test
+    void usesAllDirectoriesAndReturnsFreedSpace() throws IOException {
+        List<Path> directories = List.of(root.resolve("a"), root.resolve("b c"), root.resolve("d/e"));
+        startStore(new DiskSettings(directories, 256 * MIB, 0, WRITE_RATE));
+        List<Chunk> chunks = driver.runRandomWorkload(store, 40);
+        long liveBytes = chunks.stream().mapToLong(Chunk::length).sum();
+        for (Path directory : directories) {
+            assertThat(Files.getPosixFilePermissions(directory))
+                    .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+            assertThat(Files.getPosixFilePermissions(listSegments(directory).get(0)))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+        await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(root) < liveBytes + MIB);
+        driver.verifyChunks(store, chunks);
+
+        freeChunks(store, chunks);
+
+        assertThat(store.getAvailableBytes()).isEqualTo(256 * MIB);
+        await().atMost(TIMEOUT).until(() -> listSegments(root).isEmpty());
+    }
+
+    @Test
+    void enforcesSizeCap() throws IOException {
+        startStore(new DiskSettings(List.of(root), 10 * MIB, 0, WRITE_RATE));
+        CompletableFuture<Chunk> pending = driver.startWrite(store, MIB - 1, false);
+        assertThat(store.getAvailableBytes()).isEqualTo(9 * MIB);
+        assertThat(driver.fillStore(store, MIB)).hasSize(9);
+
+        freeChunks(store, List.of(pending.join()));
+
+        assertThat(driver.fillStore(store, MIB)).hasSize(1);
+    }
+
+    @Test
+    void refusesWritesWithoutDirectories() throws IOException {
+        startStore(new DiskSettings(List.of(), Long.MAX_VALUE, 0, 0));
+
+        assertThat(driver.fillStore(store, 1)).isEmpty();
+        assertThat(store.getWriteBytesPerSecond()).isPositive();
+        assertThat(store.isContended()).isFalse();
+    }
+
+    @Test
+    void writesUrgentChunkBeforeQueuedChunks() throws IOException {
+        startStore(new DiskSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<CompletableFuture<Chunk>> writes = new ArrayList<>();
+        // Holding the queue's monitor keeps the first writes from completing, so the others stay queued.
+        synchronized (store.writeQueue) {
+            IntStream.range(0, 20).forEach(index -> writes.add(driver.startWrite(store, 5 * KIB, index == 19)));
+        }
+        List<Chunk> chunks = writes.stream().map(CompletableFuture::join).toList();
+
+        // One coalesced write holds the urgent chunk and then the 17 that it overtook.
+        int urgentOffset = DiskAddress.decode(chunks.get(19).address()).offset();
+        for (int index = 2; index < 19; index++) {
+            assertThat(DiskAddress.decode(chunks.get(index).address()).offset())
+                    .isEqualTo(urgentOffset + (index - 1) * 8 * KIB);
+        }
+        driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void restoresChunksFromReorderedDirectoriesAndDeletesTheRest() throws IOException {
+        Path first = root.resolve("a");
+        Path second = root.resolve("b");
+        startStore(new DiskSettings(List.of(first, second), 64 * MIB, 0, WRITE_RATE));
+        List<Chunk> restored = driver.writeChunks(store, 20, MIB).subList(5, 11);
+        store.close();
+        Path foreignFile = Files.writeString(first.resolve("notes.txt"), "not a segment");
+
+        store = DirectDiskStore.open(
+                new DiskSettings(List.of(second, first), 64 * MIB, 0, WRITE_RATE), driver.allocator, driver.core);
+        assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), MIB));
+        assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), MIB));
+        assertThat(store.restore(new DiskAddress(1, 0, MIB).encode(), MIB)).isFalse();
+        store.finishRestore();
+
+        assertThat(store.getAvailableBytes()).isEqualTo(58 * MIB);
+        await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(root) < 7 * MIB);
+        driver.verifyChunks(store, driver.writeChunks(store, 20, MIB));
+        driver.verifyChunks(store, restored);
+        assertThat(foreignFile).exists();
+    }
+
+    @Test
+    void reportsTruncatedAndMissingSegments() throws IOException {
+        startStore(new DiskSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<Chunk> chunks = driver.writeChunks(store, 1, MIB);
+        Path segment = listSegments(root).get(0);
+
+        Files.write(segment, new byte[8 * KIB]);
+        assertThatThrownBy(() -> driver.verifyChunks(store, chunks))
+                .hasMessageContainingAll("UNAVAILABLE", segment.toString());
+        Files.delete(segment);
+        assertThatThrownBy(() -> driver.verifyChunks(store, chunks))
+                .hasMessageContainingAll("UNAVAILABLE", segment.toString());
+    }
+
+    @Test
+    void retriesInAnotherDirectoryAndReturnsToRepairedOne() throws IOException {
+        Path failing = root.resolve("failing");
+        startStore(new DiskSettings(List.of(failing, root.resolve("healthy")), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<Chunk> earlier = driver.writeChunks(store, 8, MIB);
+        Path moved = Files.move(failing, root.resolve("moved"));
+        Files.createFile(failing);
+
+        driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
+        assertThat(store.listFailedDirectories()).containsExactly(failing);
+
+        Files.delete(failing);
+        Files.move(moved, failing);
+        await().atMost(TIMEOUT).until(() -> store.listFailedDirectories().isEmpty());
+        int segmentCount = listSegments(failing).size();
+        driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
+        assertThat(listSegments(failing)).hasSizeGreaterThan(segmentCount);
+        driver.verifyChunks(store, earlier);
+    }
+
+    @Test
+    void redirectsBlockedWritesAndKeepsTheirBuffersUntilTheyReturn(
+            @TempDir(factory = TmpfsDirectoryFactory.class) Path blockedDirectory) throws IOException {
+        assumeFalse(Files.getFileStore(root).equals(Files.getFileStore(blockedDirectory)), "needs two file systems");
+        List<Chunk> chunks;
+        synchronized (startStoreAndGetIoMonitor(List.of(blockedDirectory, root))) {
+            chunks = driver.writeChunks(store, 16, MIB);
+
+            assertThat(store.listFailedDirectories()).containsExactly(blockedDirectory);
+            assertThat(driver.allocator.getUsedBytes()).isGreaterThanOrEqualTo(2 * MIB);
+            driver.verifyChunks(store, chunks);
+        }
+
+        await().atMost(TIMEOUT).until(() -> store.listFailedDirectories().isEmpty());
+        await().atMost(TIMEOUT).until(() -> listSegments(blockedDirectory).isEmpty());
+        driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
+        assertThat(listSegments(blockedDirectory)).isNotEmpty();
+        driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void failsOperationsOfOnlyDirectoryWhileItIsBlocked(
+            @TempDir(factory = TmpfsDirectoryFactory.class) Path directory) {
+        Object ioMonitor = startStoreAndGetIoMonitor(List.of(directory));
+        List<Chunk> chunks = driver.writeChunks(store, 12, MIB);
+        synchronized (ioMonitor) {
+            CompletableFuture<Chunk> write = driver.startWrite(store, MIB, true);
+            List<CompletableFuture<Payload>> reads = chunks.stream()
+                    .map(chunk -> driver.<Payload>startCall(callback -> store.read(chunk.address(), 0, MIB, callback)))
+                    .toList();
+
+            for (CompletableFuture<Payload> read : reads) {
+                assertThatThrownBy(read::join).hasMessageContainingAll("TIMEOUT", directory + " have timed out");
+            }
+            assertThatThrownBy(write::join).hasMessageContaining("1 of 1 have failed");
+            assertThat(driver.<Payload>startCall(
+                            callback -> store.read(chunks.get(0).address(), 0, 1, callback)))
+                    .failsWithin(TIMEOUT);
+            assertThat(store.getAvailableBytes()).isZero();
+            freeChunks(store, chunks.subList(1, 12));
+        }
+
+        await().atMost(TIMEOUT).until(() -> store.getAvailableBytes() == 31 * MIB);
+        await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(directory) < 2 * MIB);
+        driver.verifyChunks(store, chunks.subList(0, 1));
+    }
+
+    @Test
+    void returnsSpaceThatWasFreedDuringOutage() throws IOException {
+        Path directory = root.resolve("disk");
+        startStore(new DiskSettings(List.of(directory), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<Chunk> chunks = driver.writeChunks(store, 8, MIB);
+        Path moved = Files.move(directory, root.resolve("moved"));
+        Files.createFile(directory);
+
+        freeChunks(store, chunks.subList(1, 8));
+        assertThatThrownBy(() -> driver.writeChunk(store, MIB))
+                .hasMessageContainingAll("UNAVAILABLE", "1 of 1 have failed");
+        await().atMost(TIMEOUT).during(Duration.ofMillis(300)).until(() -> TestMount.measureDiskUsage(root) >= 8 * MIB);
+        Files.delete(directory);
+        Files.move(moved, directory);
+
+        await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(root) < 2 * MIB);
+        driver.verifyChunks(store, chunks.subList(0, 1));
+    }
+
+    @Test
+    void leavesReserveOnFileSystemThatDirectoriesShare() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(root.resolve("mount"), 32 * MIB)) {
+            startStore(new DiskSettings(
+                    List.of(mount.getPath().resolve("a"), mount.getPath().resolve("b")),
+                    Long.MAX_VALUE,
+                    8 * MIB,
+                    WRITE_RATE));
+
+            assertThat(store.getAvailableBytes()).isBetween(23L * MIB, 24L * MIB);
+            assertThat(driver.fillStore(store, MIB)).hasSizeBetween(20, 23);
+            assertThat(mount.getUsedBytes()).isLessThanOrEqualTo(24 * MIB);
+        }
+    }
+
+    @Test
+    void skipsDirectoryThatAnotherJobFilled() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(root.resolve("mount"), 32 * MIB)) {
+            startStore(
+                    new DiskSettings(List.of(mount.getPath(), root.resolve("other")), Long.MAX_VALUE, 0, WRITE_RATE));
+            Path filler = mount.fillFreeSpace();
+
+            driver.verifyChunks(store, driver.writeChunks(store, 16, MIB));
+            assertThat(store.listFailedDirectories()).isEmpty();
+
+            Files.delete(filler);
+            await().atMost(TIMEOUT).until(() -> {
+                driver.verifyChunks(store, driver.writeChunks(store, 2, MIB));
+                return mount.getUsedBytes() >= MIB;
+            });
+        }
+    }
+
+    @Test
+    void measuresWriteRateAndLeavesNoProbeFile() throws IOException {
+        startStore(new DiskSettings(List.of(root), Long.MAX_VALUE, 0, 0));
+
+        await().atMost(TIMEOUT)
+                .until(() -> store.getWriteBytesPerSecond() != new WriteRateEstimator().getBytesPerSecond());
+        assertThat(store.listFailedDirectories()).isEmpty();
+        assertThat(listSegments(root)).isEmpty();
+    }
+
+    @Test
+    void rejectsDirectoryThatIsListedTwice() throws IOException {
+        Path link = Files.createSymbolicLink(root.resolve("link"), root);
+
+        assertThatThrownBy(() -> startStore(new DiskSettings(List.of(root, link), MIB, 0, 0)))
+                .hasMessageContaining("listed more than once");
+    }
+
+    /** Returns a monitor that each read and write on the first directory's device takes once it has its buffers. */
+    private Object startStoreAndGetIoMonitor(List<Path> directories) {
+        store = new DirectDiskStore(
+                new DiskSettings(directories, 32 * MIB, 0, WRITE_RATE),
+                Duration.ofSeconds(5),
+                driver.allocator,
+                driver.core);
+        store.finishRestore();
+        return store.volumes.get(0).getDevice().writeRate;
+    }
+
+    private void startStore(DiskSettings settings) throws IOException {
+        store = DirectDiskStore.open(settings, driver.allocator, driver.core);
+        store.finishRestore();
+    }
+
+    private static List<Path> listSegments(Path directory) {
+        // Unlike Files.walk, File.listFiles tolerates concurrent deletion.
+        List<Path> segments = new ArrayList<>();
+        for (var file : requireNonNull(directory.toFile().listFiles())) {
+            if (file.isDirectory()) {
+                segments.addAll(listSegments(file.toPath()));
+            } else if (file.getName().startsWith(DiskSegment.FILE_PREFIX)) {
+                segments.add(file.toPath());
+            }
+        }
+        return segments;
+    }
+}

@@ -1,0 +1,207 @@
+package io.spongepool.node.storage.memory;
+
+import static io.spongepool.node.storage.StoreDriver.KIB;
+import static io.spongepool.node.storage.StoreDriver.MIB;
+import static io.spongepool.node.storage.StoreDriver.TIMEOUT;
+import static io.spongepool.node.storage.StoreDriver.freeChunks;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.spongepool.core.api.Payload;
+import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.os.TestMount;
+import io.spongepool.node.os.TmpfsDirectoryFactory;
+import io.spongepool.node.storage.StoreDriver;
+import io.spongepool.node.storage.StoreDriver.Chunk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MappedMemoryStoreTest {
+    private static final Duration NEVER_IDLE = Duration.ofHours(1);
+
+    @TempDir(factory = TmpfsDirectoryFactory.class)
+    Path directory;
+
+    private final StoreDriver driver = new StoreDriver();
+    private MappedMemoryStore store;
+
+    @AfterEach
+    void closeStore() {
+        driver.close();
+        if (store != null) {
+            store.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsChunksIntactWhileMemoryIsReusedAndReleased(boolean lent) throws IOException {
+        openStore(lent, Duration.ofMillis(5));
+        freeChunks(store, driver.runRandomWorkload(store, 100));
+
+        await().atMost(TIMEOUT).until(() -> store.getResidentBytes() == 0);
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsFragmentedMemoryDownToResidentLimit(boolean lent) throws IOException {
+        long initialBytes = measureResidentBytes(lent);
+        openStore(lent, NEVER_IDLE);
+        List<Chunk> chunks = new ArrayList<>(driver.writeChunks(store, 3000, 4 * KIB));
+        chunks.addAll(driver.writeChunks(store, 40, MIB));
+        Collections.shuffle(chunks, new Random(1));
+        List<Chunk> remaining = chunks.subList(0, 500);
+        long remainingBytes = remaining.stream().mapToLong(Chunk::getCapacity).sum();
+        freeChunks(store, chunks.subList(500, chunks.size()));
+
+        store.setResidentLimit(remainingBytes);
+
+        await().atMost(TIMEOUT).until(() -> store.getResidentBytes() == remainingBytes);
+        assertThat(measureResidentBytes(lent) - initialBytes).isEqualTo(remainingBytes);
+        driver.verifyChunks(store, remaining);
+        freeChunks(store, remaining);
+    }
+
+    @Test
+    void reusesFreedSlotOnlyAfterItsLastViewIsReleased() throws IOException {
+        openStore(true, NEVER_IDLE);
+        Chunk chunk = driver.writeChunk(store, 2 * MIB);
+        Payload view = driver.readRange(store, chunk, 0, chunk.length());
+        Payload slice = view.share();
+        view.release();
+        freeChunks(store, List.of(chunk));
+
+        assertThat(driver.writeChunk(store, 2 * MIB).address()).isNotEqualTo(chunk.address());
+        store.setResidentLimit(4 * MIB);
+        await().atMost(TIMEOUT).until(() -> store.getResidentBytes() == 4 * MIB);
+        assertThat(StoreDriver.consumePayload(slice)).isEqualTo(StoreDriver.createBytes(chunk.length(), chunk.seed()));
+        assertThat(driver.writeChunk(store, 2 * MIB).address()).isEqualTo(chunk.address());
+    }
+
+    @Test
+    void appendsSmallAndLargePayloads() throws IOException {
+        openStore(false, NEVER_IDLE);
+        Payload data = driver.createPayload(StoreDriver.createBytes(MIB, 5));
+        long address = driver.<Long>startCall(callback -> store.write(data.slice(0, 1), MIB, callback))
+                .join();
+        driver.startCall(callback -> store.append(address, 1, data.slice(1, 99), () -> callback.onSuccess(true)))
+                .join();
+        driver.startCall(callback ->
+                        store.append(address, 100, data.slice(100, MIB - 100), () -> callback.onSuccess(true)))
+                .join();
+        data.release();
+
+        driver.verifyChunks(store, List.of(new Chunk(address, MIB, 5)));
+    }
+
+    @Test
+    void prefaultsOnlyWhileGrowingAndWithinResidentLimit() throws IOException {
+        openStore(true, NEVER_IDLE);
+        store.setResidentLimit(40 * MIB);
+        driver.writeChunk(store, 100);
+        assertThat(store.getResidentBytes()).isEqualTo(2 * MIB);
+
+        IntStream.range(0, 33).forEach(index -> driver.writeChunk(store, MIB));
+
+        await().atMost(TIMEOUT).during(Duration.ofMillis(200)).until(() -> store.getResidentBytes() == 40 * MIB);
+    }
+
+    @Test
+    void rejectsDoubleFree() throws IOException {
+        openStore(true, NEVER_IDLE);
+        List<Chunk> chunks = driver.writeChunks(store, 1, 100);
+        freeChunks(store, chunks);
+
+        assertThatThrownBy(() -> freeChunks(store, chunks)).hasMessageContaining("already free");
+    }
+
+    @Test
+    void restoresClaimedSlotsAndReleasesTheRest() throws IOException {
+        openStore(false, NEVER_IDLE);
+        List<Chunk> chunks = driver.runRandomWorkload(store, 10);
+        List<Chunk> restored = chunks.subList(0, 30);
+        store.close();
+
+        store = MappedMemoryStore.openLocal(directory, driver.workers, driver.core);
+        assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), chunk.getCapacity()));
+        assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), chunk.getCapacity()));
+        assertThat(store.restore(1L << 40, MIB)).isFalse();
+        store.finishRestore();
+
+        assertThat(measureResidentBytes(false))
+                .isEqualTo(store.getResidentBytes())
+                .isEqualTo(restored.stream().mapToLong(Chunk::getCapacity).sum());
+        assertThat(Files.getPosixFilePermissions(directory.resolve("segment-0")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        driver.verifyChunks(store, driver.writeChunks(store, 80, MIB));
+        driver.verifyChunks(store, restored);
+    }
+
+    @Test
+    void answersNoSpaceOnFullTmpfsAndRecoversAfterFrees() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(directory, 16 * MIB)) {
+            openStore(false, NEVER_IDLE);
+            List<Chunk> chunks = driver.fillStore(store, 64 * KIB);
+            assertThat(mount.getUsedBytes()).isEqualTo(15 * MIB).isEqualTo(chunks.size() * 64L * KIB);
+
+            // No two freed slots are adjacent, so a larger chunk fits only if their pages move.
+            List<Chunk> alternating = chunks.stream()
+                    .filter(chunk -> chunk.address() % (128 * KIB) == 0)
+                    .toList();
+            freeChunks(store, alternating);
+            chunks.removeAll(alternating);
+
+            assertThat(driver.fillStore(store, MIB)).hasSize(7);
+            driver.verifyChunks(store, chunks);
+        }
+    }
+
+    @Test
+    void reportsPageFaultFailureAsException() throws IOException {
+        SegmentSource.Segment segment = new TmpfsSegmentSource(directory).createSegment(0);
+        // A fault beyond the end of the file fails in the same way as one that loses the race for the last free page.
+        try (NativeFile file = NativeFile.open(directory.resolve("segment-0"))) {
+            file.setLength(MIB);
+        }
+
+        assertThatThrownBy(() -> segment.populateRange(0, 2 * MIB))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("supplied no pages");
+        segment.getMapping().close();
+    }
+
+    private void openStore(boolean lent, Duration idleInterval) throws IOException {
+        SegmentSource source = lent ? index -> new AnonymousSegment() : new TmpfsSegmentSource(directory);
+        store = new MappedMemoryStore(source, idleInterval, driver.workers, driver.workers, driver.core);
+        store.finishRestore();
+    }
+
+    /** Returns what the kernel reports. Lent segments are the only mappings of their size that are excluded from dumps. */
+    private long measureResidentBytes(boolean lent) throws IOException {
+        if (!lent) {
+            return TestMount.measureDiskUsage(directory);
+        }
+        return Pattern.compile("(?s)\nSize: +65536 kB.*?\nRss: +(\\d+) kB.*?VmFlags:([^\n]*)")
+                .matcher(String.join("\n", Files.readAllLines(Path.of("/proc/self/smaps"))))
+                .results()
+                .filter(match -> match.group(2).contains(" dd"))
+                .mapToLong(match -> Long.parseLong(match.group(1)) * KIB)
+                .sum();
+    }
+}
