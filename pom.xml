@@ -15,6 +15,7 @@
     <module>node</module>
     <module>cluster</module>
     <module>cli</module>
+    <module>adapter</module>
     <module>hadoop</module>
     <module>demo</module>
     <module>agent</module>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>io.spongepool</groupId>
         <artifactId>spongepool-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spongepool</groupId>
+        <artifactId>spongepool-adapter</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

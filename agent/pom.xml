@@ -11,13 +11,14 @@
   <description>Call site rewriting and file redirection for the Spark and Pig agents</description>
 
   <properties>
+    <maven.compiler.release>8</maven.compiler.release>
     <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.spongepool</groupId>
-      <artifactId>spongepool-client</artifactId>
+      <artifactId>spongepool-adapter</artifactId>
     </dependency>
     <dependency>
       <groupId>org.ow2.asm</groupId>

@@ -11,6 +11,7 @@
   <description>MapReduce plugins and YARN auxiliary service</description>
 
   <properties>
+    <maven.compiler.release>8</maven.compiler.release>
     <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
     <!-- The oldest supported version: the jar also runs on later ones. -->
     <hadoop.version>3.4.3</hadoop.version>
@@ -21,7 +22,7 @@
   <dependencies>
     <dependency>
       <groupId>io.spongepool</groupId>
-      <artifactId>spongepool-client</artifactId>
+      <artifactId>spongepool-adapter</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.hadoop</groupId>

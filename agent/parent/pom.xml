@@ -13,6 +13,7 @@
   <description>Builds and tests a self-contained Java agent jar</description>
 
   <properties>
+    <maven.compiler.release>8</maven.compiler.release>
     <skip.sources.and.javadoc>false</skip.sources.and.javadoc>
   </properties>
 

@@ -7,12 +7,8 @@ import org.objectweb.asm.Type;
 /**
  * A point at which an engine class is rewritten to call a static hook. No rewrite adds a branch or a local variable, so
  * the class's stack map frames stay valid.
- *
- * @param target the called or entered method, as {@code owner.name(arguments)result} in class file notation
- * @param hook the static method, in the same notation
- * @param callerName a substring of the enclosing method's name, which thus also matches its Scala lambdas
  */
-public record CallSite(Kind kind, String target, String hook, String callerName) {
+public final class CallSite {
     private static final String STREAM_HOOKS = "io/spongepool/agent/StreamHooks.";
 
     public static final CallSite OPEN_INPUT = new CallSite(
@@ -43,7 +39,28 @@ public record CallSite(Kind kind, String target, String hook, String callerName)
         /** The call stays. The hook takes its result and returns the one to use. */
         FILTER_RESULT,
         /** The target is a method of the class itself, and first calls the hook, which has no arguments or result. */
-        METHOD_ENTRY
+        METHOD_ENTRY,
+        /** As {@link #METHOD_ENTRY} for an instance method, and the hook takes its first argument, an object. */
+        METHOD_ENTRY_WITH_ARGUMENT
+    }
+
+    private final Kind kind;
+    private final String target;
+    private final String hook;
+    private final String callerName;
+
+    /**
+     * Creates a site.
+     *
+     * @param target the called or entered method, as {@code owner.name(arguments)result} in class file notation
+     * @param hook the static method, in the same notation
+     * @param callerName a substring of the enclosing method's name, which thus also matches its Scala lambdas
+     */
+    public CallSite(Kind kind, String target, String hook, String callerName) {
+        this.kind = kind;
+        this.target = target;
+        this.hook = hook;
+        this.callerName = callerName;
     }
 
     /** Creates a site that matches in every method. */
@@ -51,21 +68,36 @@ public record CallSite(Kind kind, String target, String hook, String callerName)
         this(kind, target, hook, "");
     }
 
+    public Kind getKind() {
+        return kind;
+    }
+
+    public String getTarget() {
+        return target;
+    }
+
+    public String getHook() {
+        return hook;
+    }
+
+    private boolean isEntry() {
+        return kind == Kind.METHOD_ENTRY || kind == Kind.METHOD_ENTRY_WITH_ARGUMENT;
+    }
+
     boolean matchesCall(String calledMethod, String enclosingMethodName) {
-        return kind != Kind.METHOD_ENTRY && target.equals(calledMethod) && enclosingMethodName.contains(callerName);
+        return !isEntry() && target.equals(calledMethod) && enclosingMethodName.contains(callerName);
     }
 
     boolean matchesEntry(String enteredMethod) {
-        return kind == Kind.METHOD_ENTRY && target.equals(enteredMethod);
+        return isEntry() && target.equals(enteredMethod);
     }
 
     boolean acceptsCaller(int access, String descriptor) {
         boolean isInstanceMethod = (access & Opcodes.ACC_STATIC) == 0;
-        return switch (kind) {
-            case REPLACE, REPLACE_CONSTRUCTOR, FILTER_RESULT, METHOD_ENTRY -> true;
-            case REPLACE_WITH_CALLER -> isInstanceMethod;
-            case REPLACE_WITH_CALLER_FLAG -> isInstanceMethod && descriptor.startsWith("(Z)");
-        };
+        if (kind == Kind.REPLACE_WITH_CALLER_FLAG) {
+            return isInstanceMethod && descriptor.startsWith("(Z)");
+        }
+        return isInstanceMethod || kind != Kind.REPLACE_WITH_CALLER;
     }
 
     void emitHookCall(MethodVisitor method) {
@@ -73,6 +105,8 @@ public record CallSite(Kind kind, String target, String hook, String callerName)
             method.visitVarInsn(Opcodes.ALOAD, 0);
         } else if (kind == Kind.REPLACE_WITH_CALLER_FLAG) {
             method.visitVarInsn(Opcodes.ILOAD, 1);
+        } else if (kind == Kind.METHOD_ENTRY_WITH_ARGUMENT) {
+            method.visitVarInsn(Opcodes.ALOAD, 1);
         }
         int nameIndex = hook.indexOf('.') + 1;
         int descriptorIndex = hook.indexOf('(');

@@ -1,8 +1,8 @@
 package io.spongepool.agent;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -12,8 +12,8 @@ import org.objectweb.asm.Opcodes;
 /** Rewrites the sites of one class, and checks that it reaches spill files in no other way. */
 final class ClassRewriter extends ClassVisitor {
     /** The methods of {@code File} that {@link RedirectedFile} overrides, or whose result is only logged. */
-    private static final Set<String> SUPPORTED_FILE_METHODS =
-            Set.of("length", "exists", "delete", "deleteOnExit", "getPath", "getAbsolutePath", "toString");
+    private static final List<String> SUPPORTED_FILE_METHODS =
+            Arrays.asList("length", "exists", "delete", "deleteOnExit", "getPath", "getAbsolutePath", "toString");
 
     private final RewritePlan plan;
     private final String className;
@@ -26,7 +26,7 @@ final class ClassRewriter extends ClassVisitor {
         this.className = className;
         this.sites = plan.getSites(className);
         for (CallSite site : sites) {
-            missingTargets.add(site.target());
+            missingTargets.add(site.getTarget());
         }
     }
 
@@ -35,8 +35,7 @@ final class ClassRewriter extends ClassVisitor {
      *
      * @throws IllegalArgumentException if the class does not match the plan
      */
-    static byte[] rewriteClass(RewritePlan plan, byte[] classFile) {
-        ClassReader reader = new ClassReader(classFile);
+    static byte[] rewriteClass(RewritePlan plan, ClassReader reader) {
         ClassWriter writer = new ClassWriter(reader, 0);
         ClassRewriter rewriter = new ClassRewriter(plan, reader.getClassName(), writer);
         reader.accept(rewriter, 0);
@@ -71,7 +70,7 @@ final class ClassRewriter extends ClassVisitor {
         if (usesFile
                 && plan.handlesSpillFiles(className)
                 && !plan.handlesSpillFiles(owner)
-                && !plan.allowedFileCalls().contains(owner + "." + name)) {
+                && !plan.allowsFileCall(owner + "." + name)) {
             throw createMismatch("has an unexpected file access through " + owner + "." + name);
         }
     }
@@ -107,7 +106,7 @@ final class ClassRewriter extends ClassVisitor {
                     if (!site.acceptsCaller(callerAccess, callerDescriptor)) {
                         throw createMismatch("calls " + target + " from an unexpected method " + callerDescriptor);
                     }
-                    if (site.kind() == CallSite.Kind.FILTER_RESULT) {
+                    if (site.getKind() == CallSite.Kind.FILTER_RESULT) {
                         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
                     }
                     applySite(site);
@@ -133,7 +132,7 @@ final class ClassRewriter extends ClassVisitor {
 
         private void applySite(CallSite site) {
             site.emitHookCall(mv);
-            missingTargets.remove(site.target());
+            missingTargets.remove(site.getTarget());
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.spongepool.agent;
 
+import io.spongepool.adapter.SpillStore;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * the page cache is likely to absorb (journal/spark-partition-files.md). It has one writer.
  */
 @SuppressWarnings("serial") // Engines do not serialize their temporary files.
-final class DeferredFile extends File {
+public final class DeferredFile extends File {
     /** Twice the default input split, so that an ordinary map task opens no session. */
     static final long TASK_THRESHOLD_BYTES = 256 << 20;
 
@@ -25,7 +26,8 @@ final class DeferredFile extends File {
     private final AtomicLong taskBytes;
     private volatile File target;
 
-    DeferredFile(File localFile, SpillStore store, AtomicLong taskBytes) {
+    /** All such files of a task share {@code taskBytes}. */
+    public DeferredFile(File localFile, SpillStore store, AtomicLong taskBytes) {
         super(localFile.getPath());
         this.store = store;
         this.taskBytes = taskBytes;
@@ -84,12 +86,13 @@ final class DeferredFile extends File {
         /** Leaves the file on local disk if Spongepool is unavailable or the copy fails. */
         private void migrateContent() throws IOException {
             // The path differs, because deleting a RedirectedFile also deletes the local file at its path.
-            RedirectedFile redirected =
-                    store.createFile(new File(getPath() + ".migrated")).orElse(null);
+            RedirectedFile redirected = RedirectedFile.tryCreate(
+                            store, new File(getPath() + ".migrated"), ReadFailureType.IO_EXCEPTION)
+                    .orElse(null);
             if (redirected == null) {
                 return;
             }
-            redirected.setRecoverable(true);
+            redirected.getContent().setRecoverable(true);
             FileOutputStream redirectedOutput = StreamHooks.openOutputStream(redirected);
             // Files.copy and FileInputStream.transferTo would write through the channel on newer JDKs.
             try (InputStream input = Files.newInputStream(toPath())) {
@@ -98,11 +101,11 @@ final class DeferredFile extends File {
                     redirectedOutput.write(buffer, 0, count);
                 }
             } catch (IOException e) {
-                store.switchToLocalDisk(e);
+                store.switchToLocalDisk(e.toString());
                 redirected.delete();
                 return;
             }
-            redirected.setRecoverable(false);
+            redirected.getContent().setRecoverable(false);
             output.close();
             output = redirectedOutput;
             target = redirected;

@@ -1,6 +1,6 @@
 package io.spongepool.agent;
 
-import io.spongepool.client.SpillInputStream;
+import io.spongepool.adapter.StoredInputStream;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -15,14 +15,17 @@ final class RedirectedInputStream extends FileInputStream {
     private static final int TRANSFER_BUFFER_BYTES = 128 * 1024;
 
     private final RedirectedFile file;
-    private final SpillInputStream input;
+    private final StoredInputStream input;
     private long position;
-    private volatile boolean isClosed;
 
     RedirectedInputStream(RedirectedFile file) throws IOException {
         super(new FileDescriptor());
         this.file = file;
-        this.input = file.acquireInput();
+        try {
+            this.input = file.getContent().openInputStream();
+        } catch (IOException e) {
+            throw file.convertReadFailure(e);
+        }
     }
 
     @Override
@@ -43,19 +46,17 @@ final class RedirectedInputStream extends FileInputStream {
         return readCount;
     }
 
-    @Override
+    /** Overrides a method of Java 9 and later, as do the next two. */
     public byte[] readAllBytes() throws IOException {
         return readNBytes(Integer.MAX_VALUE);
     }
 
-    @Override
     public byte[] readNBytes(int count) throws IOException {
         byte[] bytes = new byte[Math.min(count, available())];
-        readNBytes(bytes, 0, bytes.length);
+        position += Math.max(0, readAtPosition(position, bytes, 0, bytes.length));
         return bytes;
     }
 
-    @Override
     public long transferTo(OutputStream target) throws IOException {
         return skip(transferRange(position, Long.MAX_VALUE, Channels.newChannel(target)));
     }
@@ -73,11 +74,8 @@ final class RedirectedInputStream extends FileInputStream {
     }
 
     @Override
-    public synchronized void close() throws IOException {
-        if (!isClosed) {
-            isClosed = true;
-            file.releaseInput(input);
-        }
+    public synchronized void close() {
+        input.close();
     }
 
     @Override
@@ -119,24 +117,13 @@ final class RedirectedInputStream extends FileInputStream {
         return end - start;
     }
 
-    private int readAtPosition(long start, byte[] bytes, int offset, int count) throws IOException {
+    /** Synchronized with {@link #close}, which another thread may call and which passes the reader to the next stream. */
+    private synchronized int readAtPosition(long start, byte[] bytes, int offset, int count) throws IOException {
         try {
-            if (isClosed) {
-                throw new IOException("the stream is closed");
-            }
-            if (start >= file.length()) {
-                return count == 0 ? 0 : -1;
-            }
-            if (input.getPosition() != start) {
-                input.seek(start);
-            }
+            input.seek(Math.min(start, file.length()));
             return input.read(bytes, offset, count);
-        } catch (IOException | RuntimeException | OutOfMemoryError e) {
-            if (isClosed || !file.exists()) {
-                // No data is lost: Spark closes and deletes spills while its read-ahead threads still read them.
-                throw file.describeFailure("read", e);
-            }
-            throw file.throwReadFailure("read", e);
+        } catch (IOException e) {
+            throw file.convertReadFailure(e);
         }
     }
 }

@@ -1,23 +1,24 @@
 package io.spongepool.agent;
 
 import java.io.IOException;
+import java.io.OutputStream;
 
 /** Appends to a {@link RedirectedFile}. Closing it seals the file. */
 final class RedirectedOutputStream extends VirtualFileOutputStream {
-    private final RedirectedFile file;
+    private final OutputStream output;
 
     RedirectedOutputStream(RedirectedFile file) {
         super(file);
-        this.file = file;
+        this.output = file.getContent().getOutputStream();
     }
 
     @Override
-    public void write(byte[] bytes, int offset, int count) throws IOException {
-        file.appendBytes(bytes, offset, count);
+    public synchronized void write(byte[] bytes, int offset, int count) throws IOException {
+        output.write(bytes, offset, count);
     }
 
     @Override
-    public void close() throws IOException {
-        file.sealContent();
+    public synchronized void close() throws IOException {
+        output.close();
     }
 }

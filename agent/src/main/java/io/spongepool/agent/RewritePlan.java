@@ -1,40 +1,72 @@
 package io.spongepool.agent;
 
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that an agent changes in, and assumes about, one engine. Classes have their internal names, and each is in
- * only one map, with the sites that it must contain.
- *
- * @param spillSitesByClass every class that handles a spill file
- * @param allowedFileCalls as {@code owner.name}, the other methods to which those classes may pass a {@code File}
- * @param taskSitesByClass the classes that run a task or publish its output, whose own file access is not checked
+ * Everything that an agent changes in, and assumes about, one engine. Classes have their internal names. Complete a
+ * plan before it is installed.
  */
-public record RewritePlan(
-        String engineName,
-        Map<String, List<CallSite>> spillSitesByClass,
-        Set<String> allowedFileCalls,
-        Map<String, List<CallSite>> taskSitesByClass) {
-    Set<String> listClassNames() {
-        Set<String> classNames = new TreeSet<>(spillSitesByClass.keySet());
-        classNames.addAll(taskSitesByClass.keySet());
-        return classNames;
+public class RewritePlan {
+    private final String engineName;
+    private final Map<String, List<CallSite>> sitesByClass = new TreeMap<>();
+    private final Set<String> spillClassNames = new HashSet<>();
+    private final Set<String> allowedFileCalls = new HashSet<>();
+
+    public RewritePlan(String engineName) {
+        this.engineName = engineName;
+    }
+
+    /** Adds a class that handles spill files. It must contain {@code sites}, and no other file access. */
+    public final RewritePlan addSpillClass(String className, CallSite... sites) {
+        spillClassNames.add(className);
+        return addTaskClass(className, sites);
+    }
+
+    /** Adds a class that must contain {@code sites}, and whose own file access is not checked. */
+    public final RewritePlan addTaskClass(String className, CallSite... sites) {
+        sitesByClass.put(className, Arrays.asList(sites));
+        return this;
+    }
+
+    /** Adds, as {@code owner.name}, other methods to which the spill classes may pass a {@code File}. */
+    public final RewritePlan allowFileCalls(String... methods) {
+        allowedFileCalls.addAll(Arrays.asList(methods));
+        return this;
+    }
+
+    public final Set<String> listClassNames() {
+        return sitesByClass.keySet();
+    }
+
+    /** Returns why the engine's version is unknown, or null. It must not load a class of the engine. */
+    protected @Nullable String findVersionMismatch() {
+        return null;
+    }
+
+    String getEngineName() {
+        return engineName;
     }
 
     boolean containsClass(String className) {
-        return handlesSpillFiles(className) || taskSitesByClass.containsKey(className);
+        return sitesByClass.containsKey(className);
     }
 
     boolean handlesSpillFiles(String className) {
-        return spillSitesByClass.containsKey(className);
+        return spillClassNames.contains(className);
+    }
+
+    boolean allowsFileCall(String method) {
+        return allowedFileCalls.contains(method);
     }
 
     List<CallSite> getSites(String className) {
-        return Objects.requireNonNull(
-                (handlesSpillFiles(className) ? spillSitesByClass : taskSitesByClass).get(className));
+        return Objects.requireNonNull(sitesByClass.get(className));
     }
 }

@@ -1,5 +1,6 @@
 package io.spongepool.agent;
 
+import io.spongepool.adapter.VersionRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
@@ -7,6 +8,7 @@ import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
 
 /** Applies a plan completely or not at all: every class is checked when the first of them loads. Thread-safe. */
 public final class SpillTransformer implements ClassFileTransformer {
@@ -34,6 +36,11 @@ public final class SpillTransformer implements ClassFileTransformer {
      */
     public static void installPlan(RewritePlan plan, Instrumentation instrumentation) {
         SpillTransformer transformer = new SpillTransformer(plan, ClassLoader.getSystemClassLoader(), System.err);
+        String javaMismatch = VersionRange.findJavaMismatch();
+        if (javaMismatch != null) {
+            transformer.printWarningOnce(javaMismatch);
+            return;
+        }
         instrumentation.addTransformer(transformer);
         Thread loaderThread = new Thread(
                 () -> {
@@ -60,7 +67,7 @@ public final class SpillTransformer implements ClassFileTransformer {
             printWarningOnce(className + " is not loaded from the JVM's class path");
             return null;
         }
-        return isPlanMatching() ? ClassRewriter.rewriteClass(plan, classFile) : null;
+        return isPlanMatching() ? ClassRewriter.rewriteClass(plan, new ClassReader(classFile)) : null;
     }
 
     private boolean tryLoadAllClasses() {
@@ -89,12 +96,16 @@ public final class SpillTransformer implements ClassFileTransformer {
     }
 
     private void checkAllClasses() throws IOException {
+        String versionMismatch = plan.findVersionMismatch();
+        if (versionMismatch != null) {
+            throw new IOException(versionMismatch);
+        }
         for (String className : plan.listClassNames()) {
             try (InputStream input = engineLoader.getResourceAsStream(className + ".class")) {
                 if (input == null) {
                     throw new IOException(className + " does not exist");
                 }
-                ClassRewriter.rewriteClass(plan, input.readAllBytes());
+                ClassRewriter.rewriteClass(plan, new ClassReader(input));
             }
         }
     }
@@ -104,7 +115,7 @@ public final class SpillTransformer implements ClassFileTransformer {
             hasWarned = true;
             warnings.println(
                     "Spongepool is disabled and spills go to local disk, because the agent does not match this "
-                            + plan.engineName() + " installation: " + reason);
+                            + plan.getEngineName() + " installation: " + reason);
         }
     }
 }

@@ -11,11 +11,11 @@ public final class StreamHooks {
     private StreamHooks() {}
 
     public static FileInputStream openInputStream(File file) throws IOException {
-        if (file instanceof DeferredFile deferred) {
-            return openInputStream(deferred.getTarget());
+        if (file instanceof DeferredFile) {
+            return openInputStream(((DeferredFile) file).getTarget());
         }
-        return file instanceof RedirectedFile redirected
-                ? new RedirectedInputStream(redirected)
+        return file instanceof RedirectedFile
+                ? new RedirectedInputStream((RedirectedFile) file)
                 : new FileInputStream(file);
     }
 
@@ -24,11 +24,11 @@ public final class StreamHooks {
     }
 
     public static FileOutputStream openOutputStream(File file, boolean append) throws IOException {
-        if (file instanceof DeferredFile deferred) {
-            return deferred.openOutputStream(append);
+        if (file instanceof DeferredFile) {
+            return ((DeferredFile) file).openOutputStream(append);
         }
-        return file instanceof RedirectedFile redirected
-                ? new RedirectedOutputStream(redirected)
+        return file instanceof RedirectedFile
+                ? new RedirectedOutputStream((RedirectedFile) file)
                 : new FileOutputStream(file, append);
     }
 

@@ -1,8 +1,8 @@
 package io.spongepool.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spongepool.adapter.SpillStore;
 import io.spongepool.node.cluster.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -44,7 +44,8 @@ class RedirectedFileTest {
     @Test
     void readsFromStartAfterEarlierStreamWasClosedMidFile() throws IOException {
         try (SpillStore store = createStore()) {
-            File file = store.createFile(getLocalFile()).orElseThrow();
+            File file = RedirectedFile.tryCreate(store, getLocalFile(), ReadFailureType.IO_EXCEPTION)
+                    .orElseThrow();
             writePayloads(file, 1);
             try (FileInputStream input = StreamHooks.openInputStream(file)) {
                 input.getChannel().position(100);
@@ -78,25 +79,6 @@ class RedirectedFileTest {
         }
     }
 
-    @Test
-    void keepsDeferredFileLocalIfCopyExceedsCapacity() throws IOException {
-        try (SpillStore store = createStore()) {
-            verifyDeferredFile(store, DeferredFile.TASK_THRESHOLD_BYTES - 100_000_000, 110_000, false);
-            assertThat(store.getFailureCount()).isZero();
-            assertThat(store.createFile(getLocalFile())).isEmpty();
-        }
-    }
-
-    @Test
-    void recordsWriteFailureOfDeferredFileAfterItsMigration() {
-        try (SpillStore store = createStore()) {
-            File file = new DeferredFile(getLocalFile(), store, new AtomicLong(DeferredFile.TASK_THRESHOLD_BYTES));
-
-            assertThatThrownBy(() -> writePayloads(file, 200_000)).isInstanceOf(IOException.class);
-            assertThatThrownBy(store::checkFailure).hasMessageContaining("CapacityExceededException");
-        }
-    }
-
     private void verifyDeferredFile(SpillStore store, long initialTaskBytes, int payloadCount, boolean expectsMigration)
             throws IOException {
         File file = new DeferredFile(getLocalFile(), store, new AtomicLong(initialTaskBytes));
@@ -119,40 +101,8 @@ class RedirectedFileTest {
         assertThat(file.exists()).isFalse();
     }
 
-    @Test
-    void rejectsReadOfIncompleteFileAndSwitchesToLocalDisk() {
-        try (SpillStore store = createStore()) {
-            File file = store.createFile(getLocalFile()).orElseThrow();
-
-            assertThatThrownBy(() -> writePayloads(file, 200_000)).hasMessageContaining("CapacityExceededException");
-            assertThatThrownBy(store::checkFailure).hasMessageContaining("Spongepool could not write spill file");
-            assertThatThrownBy(() -> StreamHooks.openInputStream(file))
-                    .isExactlyInstanceOf(IOException.class)
-                    .hasMessageContaining("Spongepool could not write spill file");
-            assertThat(file.exists()).isFalse();
-            assertThat(store.createFile(getLocalFile())).isEmpty();
-        }
-    }
-
-    @Test
-    void recordsUncheckedFailuresOfReadsAndWrites() throws IOException {
-        try (SpillStore store = createStore()) {
-            File file = store.createFile(getLocalFile()).orElseThrow();
-            writePayloads(file, 1);
-            try (FileInputStream input = StreamHooks.openInputStream(file)) {
-                assertThatThrownBy(() -> input.read(new byte[1], 0, 2)).hasMessageContaining("could not read");
-            }
-            OutputStream output = StreamHooks.openOutputStream(
-                    store.createFile(getLocalFile()).orElseThrow());
-            assertThatThrownBy(() -> output.write(new byte[1], 0, 2)).hasMessageContaining("could not write");
-
-            assertThat(store.getFailureCount()).isEqualTo(2);
-            assertThatThrownBy(store::checkFailure).hasMessageContaining("IndexOutOfBoundsException");
-        }
-    }
-
     private SpillStore createStore() {
-        return new SpillStore(cluster.getNode(0).getSocket().toString(), "test task", ReadFailureType.IO_EXCEPTION);
+        return new SpillStore(cluster.getNode(0).getSocket().toString(), "test task", 0);
     }
 
     private File getLocalFile() {

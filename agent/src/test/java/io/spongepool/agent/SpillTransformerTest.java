@@ -15,8 +15,6 @@ import java.io.InputStream;
 import java.io.PrintStream;
 import java.io.RandomAccessFile;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +33,8 @@ class SpillTransformerTest {
         return Stream.of(
                 arguments(
                         READER,
-                        List.of(new CallSite(OPEN_INPUT.kind(), OPEN_INPUT.target(), OPEN_INPUT.hook(), "otherMethod")),
+                        List.of(new CallSite(
+                                OPEN_INPUT.getKind(), OPEN_INPUT.getTarget(), OPEN_INPUT.getHook(), "otherMethod")),
                         "unexpected file access through java/io/FileInputStream.<init>"),
                 arguments(
                         READER,
@@ -90,8 +89,9 @@ class SpillTransformerTest {
     }
 
     private SpillTransformer createTransformer(String reader, List<CallSite> readerSites) {
-        RewritePlan plan =
-                new RewritePlan("Test", Map.of(WRITER, List.of(OPEN_OUTPUT), reader, readerSites), Set.of(), Map.of());
+        RewritePlan plan = new RewritePlan("Test")
+                .addSpillClass(WRITER, OPEN_OUTPUT)
+                .addSpillClass(reader, readerSites.toArray(CallSite[]::new));
         return new SpillTransformer(plan, LOADER, new PrintStream(warnings, true, ISO_8859_1));
     }
 

@@ -1,5 +1,6 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.SpillStore;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import org.apache.hadoop.mapred.JobConf;
@@ -10,46 +11,47 @@ import org.apache.hadoop.mapred.MapTask.MapOutputBuffer;
  * Sets the private fields of a map's sort buffer, which has no extension point for its paths or its file system. Only
  * the paths change before the session opens, so a map that does not spill runs almost no code of the plugin.
  */
-final class MapBufferRedirector implements Runnable {
+final class MapBufferRedirector implements SpillStore.OpenListener {
     private final Field jobField = MapOutputBuffer.class.getDeclaredField("job");
     private final Field fileSystemField = MapOutputBuffer.class.getDeclaredField("rfs");
     private final Field pathsField = MapOutputBuffer.class.getDeclaredField("mapOutputFile");
     private final MapOutputBuffer<?, ?> buffer;
     private final JobConf job;
     private final int mergeFactor;
-    private final AttemptSession session;
+    private final SpillStore store;
     private final SpillFileSystem fileSystem;
     private final SpillPaths paths;
     private volatile boolean isFlushing;
 
-    MapBufferRedirector(MapOutputBuffer<?, ?> buffer, MapOutputCollector.Context context, AttemptSession session)
+    MapBufferRedirector(MapOutputBuffer<?, ?> buffer, MapOutputCollector.Context context, TaskAttempt attempt)
             throws NoSuchFieldException {
         AccessibleObject.setAccessible(new Field[] {jobField, fileSystemField, pathsField}, true);
         this.buffer = buffer;
         this.job = context.getJobConf();
         this.mergeFactor = MergeFactor.chooseFactor(job, Runtime.getRuntime().maxMemory());
-        this.session = session;
-        this.fileSystem = new SpillFileSystem(session, job);
-        this.paths = new SpillPaths(context.getMapTask().getMapOutputFile(), session, fileSystem);
+        this.store = attempt.getStore();
+        this.fileSystem = attempt.createFileSystem();
+        this.paths = new SpillPaths(context.getMapTask().getMapOutputFile(), store, fileSystem);
     }
 
     void redirectPaths() {
         // Not a lambda, which every map would have to link at its start (journal/engine-agents.md).
-        session.setOpenListener(this);
+        store.setOpenListener(this);
         setField(pathsField, paths);
     }
 
     void startFlush() {
         paths.startFlush();
         isFlushing = true;
-        if (session.isOpen()) {
+        if (store.isOpen()) {
             redirectMerge();
         }
     }
 
     /** Runs when the session opens, which the spill thread can do after the flush has started. */
     @Override
-    public void run() {
+    public void onOpen() throws ReflectiveOperationException {
+        SpillPathAllocator.installInMerger();
         setField(fileSystemField, fileSystem);
         if (isFlushing) {
             redirectMerge();

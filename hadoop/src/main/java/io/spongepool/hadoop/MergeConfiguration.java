@@ -29,7 +29,7 @@ final class MergeConfiguration extends JobConf {
         setIfUnset(MRJobConfig.REDUCE_MEMTOMEM_THRESHOLD, Integer.toString(MergeFactor.getStockFactor(job)));
     }
 
-    /** False for a task before its first spill, and after it has fallen back to local disk. */
+    /** False for a task before its first spill, and for one that has opened no session. */
     boolean isRedirected() {
         return fileSystem.hasSession();
     }
@@ -51,8 +51,8 @@ final class MergeConfiguration extends JobConf {
     static final class AttemptFileSystem extends LocalFileSystem {
         @Override
         public void initialize(URI name, Configuration configuration) throws IOException {
-            if (configuration instanceof MergeConfiguration merge) {
-                fs = merge.fileSystem;
+            if (configuration instanceof MergeConfiguration) {
+                fs = ((MergeConfiguration) configuration).fileSystem;
             }
             super.initialize(name, configuration);
         }

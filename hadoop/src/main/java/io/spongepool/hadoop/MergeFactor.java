@@ -1,5 +1,6 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.StoredInputStream;
 import org.apache.hadoop.io.compress.BZip2Codec;
 import org.apache.hadoop.io.compress.DefaultCodec;
 import org.apache.hadoop.mapred.JobConf;
@@ -16,7 +17,7 @@ final class MergeFactor {
     /** Codec buffers are mostly off-heap, and a default container has a quarter of its heap size for those. */
     private static final int HEAP_DIVISOR = 10;
 
-    private static final long PLAIN_READER_BYTES = RunReader.BUFFER_BYTES + 16 * 1024L;
+    private static final long PLAIN_READER_BYTES = StoredInputStream.BUFFER_BYTES + 16 * 1024L;
     private static final long CODEC_READER_BYTES = 768L << 10;
     private static final long BZIP2_READER_BYTES = 5L << 20;
 

@@ -1,37 +1,45 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.StoredInputStream;
 import java.io.IOException;
 import org.apache.hadoop.fs.FSInputStream;
-import org.jspecify.annotations.Nullable;
 
-/** Hadoop's view of a reader, which returns to its run on close. */
-final class RunInputStream extends FSInputStream {
-    private final Run run;
-    private @Nullable RunReader reader;
+/** A spill file's input with the type that Hadoop's file systems return. */
+public final class RunInputStream extends FSInputStream {
+    private final StoredInputStream input;
 
-    RunInputStream(Run run, RunReader reader) {
-        this.run = run;
-        this.reader = reader;
+    public RunInputStream(StoredInputStream input) {
+        this.input = input;
     }
 
     @Override
     public int read() throws IOException {
-        return getReader().read();
+        return input.read();
     }
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
-        return getReader().read(target, offset, length);
+        return input.read(target, offset, length);
+    }
+
+    @Override
+    public long skip(long count) {
+        return input.skip(count);
+    }
+
+    @Override
+    public int available() {
+        return input.available();
     }
 
     @Override
     public void seek(long position) throws IOException {
-        getReader().seek(position);
+        input.seek(position);
     }
 
     @Override
-    public long getPos() throws IOException {
-        return getReader().getPosition();
+    public long getPos() {
+        return input.getPosition();
     }
 
     @Override
@@ -40,18 +48,7 @@ final class RunInputStream extends FSInputStream {
     }
 
     @Override
-    public void close() throws IOException {
-        RunReader released = reader;
-        reader = null;
-        if (released != null) {
-            run.releaseReader(released);
-        }
-    }
-
-    private RunReader getReader() throws IOException {
-        if (reader == null) {
-            throw new IOException("The spill input stream is closed");
-        }
-        return reader;
+    public void close() {
+        input.close();
     }
 }

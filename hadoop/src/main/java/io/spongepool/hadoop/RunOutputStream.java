@@ -1,60 +1,56 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.StoredFile;
+import java.io.IOError;
 import java.io.IOException;
 import java.io.OutputStream;
+import org.apache.hadoop.fs.FileSystem;
 
-/** Buffers a run's writes without locking, because IFile makes four calls per record, two of them of one byte. */
+/**
+ * Throws a failed write as an Error, as Hadoop's local file system does: a fetcher would attribute an IOException to
+ * the map output that it copies, and have a healthy map task run again.
+ */
 final class RunOutputStream extends OutputStream {
-    private static final int BUFFER_BYTES = 64 * 1024;
-
-    private final Run run;
+    private final StoredFile run;
     private final OutputStream output;
-    private final byte[] buffer = new byte[BUFFER_BYTES];
-    private int bufferedBytes;
-    private boolean closed;
+    private final FileSystem.Statistics localStatistics;
+    private boolean isClosed;
 
-    RunOutputStream(Run run, OutputStream output) {
+    RunOutputStream(StoredFile run, FileSystem.Statistics localStatistics) {
         this.run = run;
-        this.output = output;
+        this.output = run.getOutputStream();
+        this.localStatistics = localStatistics;
     }
 
     @Override
-    public void write(int value) throws IOException {
-        ensureCapacity();
-        buffer[bufferedBytes++] = (byte) value;
+    public void write(int value) {
+        try {
+            output.write(value);
+        } catch (IOException e) {
+            throw new IOError(e);
+        }
     }
 
     @Override
-    public void write(byte[] source, int offset, int length) throws IOException {
-        for (int copied = 0; copied < length; ) {
-            ensureCapacity();
-            int count = Math.min(length - copied, BUFFER_BYTES - bufferedBytes);
-            System.arraycopy(source, offset + copied, buffer, bufferedBytes, count);
-            bufferedBytes += count;
-            copied += count;
+    public void write(byte[] source, int offset, int length) {
+        try {
+            output.write(source, offset, length);
+        } catch (IOException e) {
+            throw new IOError(e);
         }
     }
 
     @Override
     public void close() {
-        if (closed) {
+        if (isClosed) {
             return;
         }
-        closed = true;
-        run.runWrite(() -> {
-            try (output) {
-                output.write(buffer, 0, bufferedBytes);
-            }
-        });
-    }
-
-    private void ensureCapacity() throws IOException {
-        if (closed) {
-            throw new IOException("The spill output stream is closed");
+        isClosed = true;
+        try {
+            output.close();
+        } catch (IOException e) {
+            throw new IOError(e);
         }
-        if (bufferedBytes == BUFFER_BYTES) {
-            bufferedBytes = 0;
-            run.runWrite(() -> output.write(buffer));
-        }
+        localStatistics.incrementBytesWritten(run.getLocalBytes());
     }
 }

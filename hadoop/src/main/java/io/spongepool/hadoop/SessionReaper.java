@@ -8,20 +8,20 @@ package io.spongepool.hadoop;
 final class SessionReaper {
     private static final ThreadLocal<SessionReaper> CURRENT = new ThreadLocal<>();
 
-    private final AttemptSession session;
+    private final TaskAttempt attempt;
     private final Thread taskThread = Thread.currentThread();
     private final Thread watcher = new Thread(this::awaitTaskThread, "spongepool-session-reaper");
 
-    private SessionReaper(AttemptSession session) {
-        this.session = session;
+    private SessionReaper(TaskAttempt attempt) {
+        this.attempt = attempt;
     }
 
-    static SessionReaper watchCurrentThread(AttemptSession session) {
+    static SessionReaper watchCurrentThread(TaskAttempt attempt) {
         SessionReaper previous = CURRENT.get();
         if (previous != null) {
             previous.closeSession();
         }
-        SessionReaper reaper = new SessionReaper(session);
+        SessionReaper reaper = new SessionReaper(attempt);
         CURRENT.set(reaper);
         reaper.watcher.setDaemon(true);
         reaper.watcher.start();
@@ -32,13 +32,13 @@ final class SessionReaper {
     void closeSession() {
         CURRENT.remove();
         watcher.interrupt();
-        session.close();
+        attempt.close();
     }
 
     private void awaitTaskThread() {
         try {
             taskThread.join();
-            session.close();
+            attempt.close();
         } catch (InterruptedException e) {
             // closeSession() has taken over.
         }

@@ -1,5 +1,8 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.LocalFileAllocator;
+import io.spongepool.adapter.SpillStore;
+import io.spongepool.adapter.StoredFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,11 +25,13 @@ final class SpillFileSystem extends RawLocalFileSystem {
     /** Nothing can be created below /dev/null, so an operation that is not redirected fails instead of using a disk. */
     private static final String SPILL_PREFIX = "/dev/null/spongepool/";
 
-    private final AttemptSession session;
-    private final Map<String, Run> runs = new ConcurrentHashMap<>();
+    private final SpillStore store;
+    private final LocalFileAllocator allocator;
+    private final Map<String, StoredFile> runs = new ConcurrentHashMap<>();
 
-    SpillFileSystem(AttemptSession session, Configuration configuration) {
-        this.session = session;
+    SpillFileSystem(SpillStore store, Configuration configuration, LocalFileAllocator allocator) {
+        this.store = store;
+        this.allocator = allocator;
         try {
             initialize(getUri(), configuration);
         } catch (IOException e) {
@@ -40,7 +45,7 @@ final class SpillFileSystem extends RawLocalFileSystem {
     }
 
     boolean hasSession() {
-        return session.isOpen();
+        return store.isOpen();
     }
 
     private static boolean isSpillPath(Path path) {
@@ -57,14 +62,16 @@ final class SpillFileSystem extends RawLocalFileSystem {
         if (!overwrite && exists(path)) {
             throw new FileAlreadyExistsException("Spill " + path + " already exists");
         }
-        Run run = new Run(path.getName(), session);
+        StoredFile run = store.createFile(path.getName(), allocator);
         putRun(path, run);
-        return new FSDataOutputStream(run.openOutput(), null);
+        return new FSDataOutputStream(new RunOutputStream(run, statistics), null);
     }
 
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
-        return isSpillPath(path) ? new FSDataInputStream(getRun(path).openInput()) : super.open(path, bufferSize);
+        return isSpillPath(path)
+                ? new FSDataInputStream(new RunInputStream(getRun(path).openInputStream()))
+                : super.open(path, bufferSize);
     }
 
     @Override
@@ -87,7 +94,7 @@ final class SpillFileSystem extends RawLocalFileSystem {
         if (!isSpillPath(source)) {
             return super.rename(source, target);
         }
-        Run run = getRun(source);
+        StoredFile run = getRun(source);
         runs.remove(getKey(source));
         putRun(target, run);
         return true;
@@ -98,22 +105,22 @@ final class SpillFileSystem extends RawLocalFileSystem {
         if (!isSpillPath(path)) {
             return super.delete(path, recursive);
         }
-        Run run = runs.remove(getKey(path));
+        StoredFile run = runs.remove(getKey(path));
         if (run != null) {
             run.delete();
         }
         return run != null;
     }
 
-    private void putRun(Path path, Run run) throws IOException {
-        Run replaced = runs.put(getKey(path), run);
+    private void putRun(Path path, StoredFile run) {
+        StoredFile replaced = runs.put(getKey(path), run);
         if (replaced != null) {
             replaced.delete();
         }
     }
 
-    private Run getRun(Path path) throws FileNotFoundException {
-        Run run = runs.get(getKey(path));
+    private StoredFile getRun(Path path) throws FileNotFoundException {
+        StoredFile run = runs.get(getKey(path));
         if (run == null) {
             throw new FileNotFoundException("Spill " + path + " does not exist");
         }

@@ -30,7 +30,7 @@ final class SpillPathAllocator extends LocalDirAllocator {
     @Override
     public Path getLocalPathForWrite(String name, long size, Configuration configuration, boolean checkWrite)
             throws IOException {
-        return configuration instanceof MergeConfiguration merge && merge.isRedirected()
+        return configuration instanceof MergeConfiguration && ((MergeConfiguration) configuration).isRedirected()
                 ? SpillFileSystem.getSpillPath(name)
                 : stock.getLocalPathForWrite(name, size, configuration, checkWrite);
     }

@@ -1,9 +1,10 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.SpillStore;
+import io.spongepool.adapter.StoredInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.mapred.MapOutputFile;
 import org.apache.hadoop.mapreduce.TaskID;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** Gives an attempt's runs Spongepool paths. A map's final output stays on disk, where the shuffle handler reads it. */
 final class SpillPaths extends MapOutputFile {
     private final MapOutputFile stock;
-    private final AttemptSession session;
+    private final SpillStore store;
     private final SpillFileSystem fileSystem;
     private volatile @Nullable Thread flushThread;
 
-    SpillPaths(MapOutputFile stock, AttemptSession session, SpillFileSystem fileSystem) {
+    SpillPaths(MapOutputFile stock, SpillStore store, SpillFileSystem fileSystem) {
         this.stock = stock;
-        this.session = session;
+        this.store = store;
         this.fileSystem = fileSystem;
     }
 
@@ -30,7 +31,7 @@ final class SpillPaths extends MapOutputFile {
     public Path getSpillFileForWrite(int spillIndex, long size) throws IOException {
         // Hadoop renames a map's only spill to its final output.
         boolean isFinalOutput = spillIndex == 0 && Thread.currentThread().equals(flushThread);
-        return !isFinalOutput && session.tryOpen()
+        return !isFinalOutput && store.tryOpen()
                 ? getMapRunPath(spillIndex)
                 : stock.getSpillFileForWrite(spillIndex, size);
     }
@@ -47,14 +48,12 @@ final class SpillPaths extends MapOutputFile {
 
     @Override
     public Path getInputFile(int mapIndex) throws IOException {
-        return session.isOpen()
-                ? SpillFileSystem.getSpillPath("map_" + mapIndex + ".out")
-                : stock.getInputFile(mapIndex);
+        return store.isOpen() ? SpillFileSystem.getSpillPath("map_" + mapIndex + ".out") : stock.getInputFile(mapIndex);
     }
 
     @Override
     public Path getInputFileForWrite(TaskID mapId, long size) throws IOException {
-        return session.tryOpen() ? getInputFile(mapId.getId()) : stock.getInputFileForWrite(mapId, size);
+        return store.tryOpen() ? getInputFile(mapId.getId()) : stock.getInputFileForWrite(mapId, size);
     }
 
     @Override
@@ -105,10 +104,7 @@ final class SpillPaths extends MapOutputFile {
     private Path copyToDisk(Path source) throws IOException {
         Path target =
                 stock.getSpillFileForWrite(0, fileSystem.getFileStatus(source).getLen());
-        try (InputStream input = fileSystem.open(source);
-                OutputStream output = fileSystem.create(target)) {
-            input.transferTo(output);
-        }
+        IOUtils.copyBytes(fileSystem.open(source), fileSystem.create(target), StoredInputStream.BUFFER_BYTES, true);
         return target;
     }
 

@@ -10,7 +10,7 @@ public enum SpongepoolCounter {
     REMOTE_DISK_BYTES,
     /** Time in Spongepool calls, summed over a task's threads. */
     BLOCKED_MILLIS,
-    /** Task attempts that spilled to Hadoop's local directories because they could not open a session. */
+    /** Task attempts that spilled to Hadoop's local directories for some or all of their runs. */
     FALLBACK_TASKS;
 
     public static final String GROUP = "Spongepool";

@@ -11,18 +11,21 @@ import org.jspecify.annotations.Nullable;
  * session.
  */
 public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K, V> {
-    private @Nullable AttemptSession session;
+    private @Nullable TaskAttempt attempt;
     private @Nullable MapBufferRedirector redirector;
 
     @Override
     public void init(MapOutputCollector.Context context) throws IOException, ClassNotFoundException {
         super.init(context);
-        session = new AttemptSession(context.getMapTask().getTaskID(), context.getJobConf(), context.getReporter());
+        attempt = new TaskAttempt(context.getMapTask().getTaskID(), context.getJobConf(), context.getReporter());
+        if (!attempt.acceptVersions()) {
+            return;
+        }
         try {
-            redirector = new MapBufferRedirector(this, context, session);
+            redirector = new MapBufferRedirector(this, context, attempt);
             redirector.redirectPaths();
         } catch (NoSuchFieldException e) {
-            session.recordFallback(e);
+            attempt.getStore().switchToLocalDisk(e.toString());
         }
     }
 
@@ -33,8 +36,8 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
                 redirector.startFlush();
             }
             super.flush();
-            if (session != null) {
-                session.checkFailure();
+            if (attempt != null) {
+                attempt.getStore().getFailureRecord().checkOutput();
             }
         } finally {
             // Hadoop does not call close() after a failed flush().
@@ -44,8 +47,8 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
 
     @Override
     public void close() {
-        if (session != null) {
-            session.close();
+        if (attempt != null) {
+            attempt.close();
         }
         super.close();
     }

@@ -2,6 +2,7 @@ package io.spongepool.hadoop;
 
 import io.spongepool.client.SpillSession;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import org.apache.hadoop.conf.Configuration;
 
 /** The Hadoop configuration properties of the plugins and the YARN service. */
@@ -16,6 +17,6 @@ public final class SpongepoolProperties {
 
     static Path getSocket(Configuration configuration) {
         String socket = configuration.getTrimmed(SOCKET, "");
-        return socket.isEmpty() ? SpillSession.getDefaultSocket() : Path.of(socket);
+        return socket.isEmpty() ? SpillSession.getDefaultSocket() : Paths.get(socket);
     }
 }

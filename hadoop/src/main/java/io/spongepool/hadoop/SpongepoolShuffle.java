@@ -1,5 +1,6 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.SpillStore;
 import java.io.IOException;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.mapred.RawKeyValueIterator;
@@ -15,22 +16,26 @@ import org.jspecify.annotations.Nullable;
  * session.
  */
 public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
-    private @Nullable AttemptSession session;
+    private @Nullable TaskAttempt attempt;
     private @Nullable SessionReaper reaper;
 
     @Override
     @SuppressWarnings({"rawtypes", "unchecked"}) // The overridden method takes the raw type.
     protected MergeManager<K, V> createMergeManager(ShuffleConsumerPlugin.Context context) {
-        session = new AttemptSession(context.getReduceId(), context.getJobConf(), context.getReporter());
+        attempt = new TaskAttempt(context.getReduceId(), context.getJobConf(), context.getReporter());
+        SpillStore store = attempt.getStore();
+        if (!attempt.acceptVersions()) {
+            return super.createMergeManager(context);
+        }
         MergeFactorFields factorFields;
         try {
             factorFields = new MergeFactorFields();
         } catch (NoSuchFieldException e) {
-            session.recordFallback(e);
+            store.switchToLocalDisk(e.toString());
             return super.createMergeManager(context);
         }
-        reaper = SessionReaper.watchCurrentThread(session);
-        SpillFileSystem fileSystem = new SpillFileSystem(session, context.getJobConf());
+        reaper = SessionReaper.watchCurrentThread(attempt);
+        SpillFileSystem fileSystem = attempt.createFileSystem();
         LocalFileSystem localFileSystem = new LocalFileSystem(fileSystem);
         localFileSystem.setConf(context.getJobConf());
         int mergeFactor = MergeFactor.chooseFactor(
@@ -50,16 +55,19 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
                 context.getMergedMapOutputsCounter(),
                 this,
                 context.getMergePhase(),
-                new SpillPaths(context.getMapOutputFile(), session, fileSystem));
-        session.setOpenListener(() -> factorFields.setFactor(manager, mergeFactor));
+                new SpillPaths(context.getMapOutputFile(), store, fileSystem));
+        store.setOpenListener(() -> {
+            SpillPathAllocator.installInMerger();
+            factorFields.setFactor(manager, mergeFactor);
+        });
         return manager;
     }
 
     @Override
     public RawKeyValueIterator run() throws IOException, InterruptedException {
         RawKeyValueIterator records = super.run();
-        if (session != null) {
-            session.updateCounters();
+        if (attempt != null) {
+            attempt.updateCounters();
         }
         return records;
     }
@@ -67,8 +75,8 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
     @Override
     public void close() {
         try {
-            if (session != null) {
-                session.checkFailure();
+            if (attempt != null) {
+                attempt.getStore().getFailureRecord().checkOutput();
             }
         } finally {
             if (reaper != null) {

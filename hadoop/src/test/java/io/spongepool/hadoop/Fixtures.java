@@ -13,17 +13,17 @@ import java.time.Duration;
 import java.util.List;
 
 /** Set-up and assertions shared by the tests that run jobs. */
-final class Fixtures {
-    static final long MIB = 1 << 20;
-    static final String REDUCE_PLUGIN =
+public final class Fixtures {
+    public static final long MIB = 1 << 20;
+    public static final String REDUCE_PLUGIN =
             "-Dmapreduce.job.reduce.shuffle.consumer.plugin.class=io.spongepool.hadoop.SpongepoolShuffle";
-    static final String MAP_PLUGIN =
+    public static final String MAP_PLUGIN =
             "-Dmapreduce.job.map.output.collector.class=io.spongepool.hadoop.SpongepoolMapOutputCollector";
 
     private Fixtures() {}
 
     /** Staging and read buffers are small, so that a few tens of MiB have to be stored on and read from holders. */
-    static ClusterBuilder configureCluster(Path directory) {
+    public static ClusterBuilder configureCluster(Path directory) {
         return LocalCluster.builder(directory.resolve("cluster"))
                 .nodeCount(4)
                 .memoryBytes(128 * MIB)
@@ -35,7 +35,7 @@ final class Fixtures {
                 .setting(0, "memory.size", "0");
     }
 
-    static long sumMetric(LocalCluster cluster, String name) throws IOException {
+    public static long sumMetric(LocalCluster cluster, String name) throws IOException {
         long sum = 0;
         for (LocalNode node : cluster.getNodes()) {
             sum += node.isRunning() ? node.getMetric(name) : 0;
@@ -44,7 +44,7 @@ final class Fixtures {
     }
 
     /** Kills all lenders before it restarts any, so that the owner cannot repair in between. */
-    static void eraseLentMemory(List<LocalNode> lenders) throws IOException {
+    public static void eraseLentMemory(List<LocalNode> lenders) throws IOException {
         for (LocalNode lender : lenders) {
             lender.kill();
         }
@@ -53,7 +53,7 @@ final class Fixtures {
         }
     }
 
-    static void waitUntilEmpty(LocalCluster cluster) {
+    public static void waitUntilEmpty(LocalCluster cluster) {
         await().atMost(Duration.ofSeconds(60)).untilAsserted(() -> {
             for (String name : List.of("SESSIONS", "FILES", "STAGING_BYTES", "LOCAL_MEMORY_BYTES", "HELD_CHUNKS")) {
                 assertThat(sumMetric(cluster, name)).as(name).isZero();
@@ -61,7 +61,7 @@ final class Fixtures {
         });
     }
 
-    static void assumeUserNamespaces() throws IOException, InterruptedException {
+    public static void assumeUserNamespaces() throws IOException, InterruptedException {
         Process probe = new ProcessBuilder(
                         "unshare",
                         "--map-root-user",

@@ -19,24 +19,25 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A Hadoop job client or daemon in its own JVM. */
-final class HadoopProcess implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofMinutes(5);
-    static final String ADAPTER_JAR = System.getProperty("adapter.jar");
+public final class HadoopProcess implements AutoCloseable {
+    public static final Duration TIMEOUT = Duration.ofMinutes(5);
+    public static final String ADAPTER_JAR = System.getProperty("adapter.jar");
 
     /** Libraries and test classes, without the main classes of any Spongepool module. */
-    static final String STOCK_CLASS_PATH = Stream.of(
+    public static final String STOCK_CLASS_PATH = Stream.of(
                     System.getProperty("java.class.path").split(":"))
             .filter(entry -> !entry.matches(".*/(classes|spongepool-[^/]*(?<!-tests)\\.jar)"))
             .collect(Collectors.joining(":"));
 
-    static final String TEST_CLASS_PATH = STOCK_CLASS_PATH + ":" + ADAPTER_JAR;
-    static final String JVM_OPTIONS =
+    public static final String TEST_CLASS_PATH = STOCK_CLASS_PATH + ":" + ADAPTER_JAR;
+    public static final String JVM_OPTIONS =
             "-Xmx400m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData --add-opens=java.base/java.lang=ALL-UNNAMED";
 
     private final Process process;
     private final Path logFile;
 
-    HadoopProcess(List<String> commandPrefix, String classPath, String mainClass, List<String> arguments, Path logFile)
+    public HadoopProcess(
+            List<String> commandPrefix, String classPath, String mainClass, List<String> arguments, Path logFile)
             throws IOException {
         List<String> command = new ArrayList<>(commandPrefix);
         command.add(Commands.getJdkTool("java"));
@@ -53,16 +54,16 @@ final class HadoopProcess implements AutoCloseable {
     }
 
     /** Fails with the log if the process exits before {@code condition} holds. */
-    void waitUntil(Callable<Boolean> condition) throws Exception {
+    public void waitUntil(Callable<Boolean> condition) throws Exception {
         await().atMost(TIMEOUT).until(() -> condition.call() || !process.isAlive());
         assertThat(condition.call()).withFailMessage(this::readLog).isTrue();
     }
 
-    void waitForExit(int expectedExitCode) throws Exception {
+    public void waitForExit(int expectedExitCode) throws Exception {
         waitUntil(() -> !process.isAlive() && process.exitValue() == expectedExitCode);
     }
 
-    String readLog() {
+    public String readLog() {
         try {
             return Files.readString(logFile, ISO_8859_1);
         } catch (IOException e) {
@@ -70,12 +71,12 @@ final class HadoopProcess implements AutoCloseable {
         }
     }
 
-    long getCounter(Object label) {
+    public long getCounter(Object label) {
         return parseCounter("Job: Counters: ", label);
     }
 
     /** Only the local runner logs task counters in the client's process. */
-    long getLastTaskCounter(String label) {
+    public long getLastTaskCounter(String label) {
         return parseCounter("Final Counters for ", label);
     }
 

@@ -197,7 +197,7 @@ class LocalJobTest {
                 .as("8 maps that spill, and the reducer")
                 .isEqualTo(9);
         assertThat(job.getCounter(SPILLED_BYTES)).isZero();
-        assertThat(job.readLog()).contains("spills to local disk because Spongepool is unavailable", "absent.sock");
+        assertThat(job.readLog()).contains("Spongepool is unavailable, so attempt_", "absent.sock");
     }
 
     @ParameterizedTest

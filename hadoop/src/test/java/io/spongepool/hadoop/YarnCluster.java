@@ -20,12 +20,12 @@ import org.apache.hadoop.yarn.server.resourcemanager.ResourceManager;
  * A ResourceManager and NodeManagers as separate processes, optionally with HDFS. They share a network namespace
  * that has only a loopback interface, because several Hadoop ports always bind the wildcard address.
  */
-final class YarnCluster implements AutoCloseable {
+public final class YarnCluster implements AutoCloseable {
     private final Path directory;
     private final Process namespaceHolder;
     private final List<HadoopProcess> processes = new ArrayList<>();
 
-    YarnCluster(Path directory) throws IOException {
+    public YarnCluster(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory);
         this.namespaceHolder = new ProcessBuilder(
                         "unshare",
@@ -51,7 +51,7 @@ final class YarnCluster implements AutoCloseable {
     }
 
     /** Makes HDFS the default file system. Call it before {@link #startDaemons}. */
-    void startHdfs() throws Exception {
+    public void startHdfs() throws Exception {
         writeCoreSite(Map.of("fs.defaultFS", "hdfs://localhost:8020", "dfs.replication", "1"));
         startProcess(NameNode.class, List.of("-format")).waitForExit(0);
         startProcess(NameNode.class, List.of());
@@ -60,7 +60,7 @@ final class YarnCluster implements AutoCloseable {
     }
 
     /** Starts one NodeManager for each Spongepool socket. All daemons get the {@code -Dproperty=value} options. */
-    void startDaemons(List<Path> sockets, String... options) throws Exception {
+    public void startDaemons(List<Path> sockets, String... options) throws Exception {
         writeSiteConfiguration();
         // The default is one directory under /tmp for all runs, which fails once another user has created it.
         String attributeStore = "-Dyarn.node-attribute.fs-store.root-dir=" + directory.resolve("node-attributes");
@@ -86,13 +86,14 @@ final class YarnCluster implements AutoCloseable {
         }
     }
 
-    HadoopProcess runTool(Class<?> mainClass, String... arguments) throws Exception {
+    public HadoopProcess runTool(Class<?> mainClass, String... arguments) throws Exception {
         HadoopProcess tool = startProcess(mainClass, List.of(arguments));
         tool.waitForExit(0);
         return tool;
     }
 
-    HadoopProcess startProcess(Class<?> mainClass, List<String> arguments, String... environment) throws IOException {
+    public HadoopProcess startProcess(Class<?> mainClass, List<String> arguments, String... environment)
+            throws IOException {
         List<String> prefix = new ArrayList<>(List.of(
                 "nsenter",
                 "--target=" + namespaceHolder.pid(),
@@ -117,7 +118,7 @@ final class YarnCluster implements AutoCloseable {
     }
 
     /** Returns the class path of a worker on which the adapter is not installed. */
-    String getStockClassPath() {
+    public String getStockClassPath() {
         return directory + ":" + HadoopProcess.STOCK_CLASS_PATH;
     }
 

@@ -127,19 +127,22 @@ class YarnJobTest {
         barrier.failAttempt(0);
         waitForSessionEnd(failed);
 
-        Attempt crashed = waitForSession(barrier, job, 1);
+        failLocalDiskAttempt(barrier, job, 1);
+        Attempt crashed = waitForSession(barrier, job, 2);
         ProcessHandle.of(crashed.processId()).orElseThrow().destroyForcibly();
         waitForSessionEnd(crashed);
 
-        Attempt killed = waitForSession(barrier, job, 2);
+        failLocalDiskAttempt(barrier, job, 3);
+        Attempt killed = waitForSession(barrier, job, 4);
         yarn.runTool(JobClient.class, "-kill-task", killed.id());
         waitForSessionEnd(killed);
 
-        // Attempt 3 never leaves the barrier, so only speculation can start attempt 4.
-        Attempt straggler = waitForSession(barrier, job, 3);
-        waitForSession(barrier, job, 4);
+        failLocalDiskAttempt(barrier, job, 5);
+        // Attempt 6 never leaves the barrier, so only speculation can start attempt 7.
+        Attempt straggler = waitForSession(barrier, job, 6);
+        barrier.waitForAttempt(job, 7);
         assertThat(hasSession(straggler)).isTrue();
-        barrier.resumeAttempt(4);
+        barrier.resumeAttempt(7);
 
         job.waitForExit(0);
         corpus.verifyOutput(directory.resolve("output"));
@@ -163,6 +166,7 @@ class YarnJobTest {
         assertThat(job.readLog())
                 .contains(
                         (taskType == TaskType.MAP ? "_m" : "_r") + "_000000_0, Status : FAILED", "Cannot read spill ");
+        assertThat(job.getCounter(SpongepoolCounter.FALLBACK_TASKS)).isPositive();
     }
 
     @Test
@@ -207,6 +211,9 @@ class YarnJobTest {
                         MAP_PLUGIN,
                         barrier.getJobOption(),
                         "-Dmapreduce.job.reduces=" + reducerCount,
+                        "-Dmapreduce.map.maxattempts=8",
+                        "-Dmapreduce.reduce.maxattempts=8",
+                        "-Dmapreduce.job.maxtaskfailures.per.tracker=8",
                         "-Dmapreduce.job.speculative.retry-after-speculate=200",
                         "-Dmapreduce.job.speculative.retry-after-no-speculate=200",
                         corpus.directory().toString(),
@@ -217,6 +224,13 @@ class YarnJobTest {
         Attempt attempt = barrier.waitForAttempt(job, attemptIndex);
         assertThat(hasSession(attempt)).as(attempt.id()).isTrue();
         return attempt;
+    }
+
+    private static void failLocalDiskAttempt(TaskBarrier barrier, HadoopProcess job, int attemptIndex)
+            throws Exception {
+        Attempt attempt = barrier.waitForAttempt(job, attemptIndex);
+        assertThat(hasSession(attempt)).as(attempt.id()).isFalse();
+        barrier.failAttempt(attemptIndex);
     }
 
     private static void waitForSessionEnd(Attempt attempt) {

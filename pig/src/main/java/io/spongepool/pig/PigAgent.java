@@ -7,9 +7,6 @@ import io.spongepool.agent.CallSite;
 import io.spongepool.agent.RewritePlan;
 import io.spongepool.agent.SpillTransformer;
 import java.lang.instrument.Instrumentation;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of {@code -javaagent:spongepool-pig.jar[=SOCKET]}. */
@@ -21,32 +18,32 @@ public final class PigAgent {
     private static final String CONTEXT_PARAMETER = "(Lorg/apache/hadoop/mapreduce/TaskAttemptContext;)";
 
     private static final CallSite BEGIN_TASK = new CallSite(
-            CallSite.Kind.METHOD_ENTRY, COMMITTER + ".setupTask" + CONTEXT_PARAMETER + "V", HOOKS + "beginTask()V");
+            CallSite.Kind.METHOD_ENTRY_WITH_ARGUMENT,
+            COMMITTER + ".setupTask" + CONTEXT_PARAMETER + "V",
+            HOOKS + "beginTask" + CONTEXT_PARAMETER + "V");
     /** Unlike commitTask, Hadoop also calls this for a map whose only output is the shuffle. */
     private static final CallSite CHECK_TASK = new CallSite(
-            CallSite.Kind.METHOD_ENTRY,
+            CallSite.Kind.METHOD_ENTRY_WITH_ARGUMENT,
             COMMITTER + ".needsTaskCommit" + CONTEXT_PARAMETER + "Z",
-            HOOKS + "checkTask()V");
+            HOOKS + "checkTask" + CONTEXT_PARAMETER + "V");
 
     private static final CallSite CREATE_SPILL_FILE = new CallSite(
             CallSite.Kind.REPLACE_WITH_CALLER,
             "java/io/File.createTempFile(Ljava/lang/String;Ljava/lang/String;)Ljava/io/File;",
             HOOKS + "createSpillFile(Ljava/lang/String;Ljava/lang/String;Ljava/lang/Object;)Ljava/io/File;");
 
-    private static final RewritePlan PLAN = new RewritePlan(
-            "Pig",
-            Map.of(
-                    DATA + "DefaultAbstractBag", List.of(CREATE_SPILL_FILE, OPEN_OUTPUT),
-                    DATA + "DefaultDataBag$DefaultDataBagIterator", List.of(OPEN_INPUT),
-                    DATA + "SortedDataBag$SortedDataBagIterator", List.of(OPEN_INPUT),
-                    DATA + "DistinctDataBag$DistinctDataBagIterator", List.of(OPEN_INPUT),
-                    DATA + "InternalCachedBag$CachedBagIterator", List.of(OPEN_INPUT),
-                    DATA + "InternalSortedBag$SortedDataBagIterator", List.of(OPEN_INPUT),
-                    DATA + "InternalDistinctBag$DistinctDataBagIterator", List.of(OPEN_INPUT),
-                    DATA + "FileList", List.of()),
+    private static final RewritePlan PLAN = new RewritePlan("Pig")
+            .addSpillClass(DATA + "DefaultAbstractBag", CREATE_SPILL_FILE, OPEN_OUTPUT)
+            .addSpillClass(DATA + "DefaultDataBag$DefaultDataBagIterator", OPEN_INPUT)
+            .addSpillClass(DATA + "SortedDataBag$SortedDataBagIterator", OPEN_INPUT)
+            .addSpillClass(DATA + "DistinctDataBag$DistinctDataBagIterator", OPEN_INPUT)
+            .addSpillClass(DATA + "InternalCachedBag$CachedBagIterator", OPEN_INPUT)
+            .addSpillClass(DATA + "InternalSortedBag$SortedDataBagIterator", OPEN_INPUT)
+            .addSpillClass(DATA + "InternalDistinctBag$DistinctDataBagIterator", OPEN_INPUT)
+            .addSpillClass(DATA + "FileList")
             // DefaultAbstractBag creates java.io.tmpdir with these.
-            Set.of("java/io/File.<init>", "java/io/File.mkdir"),
-            Map.of(COMMITTER, List.of(BEGIN_TASK, CHECK_TASK)));
+            .allowFileCalls("java/io/File.<init>", "java/io/File.mkdir")
+            .addTaskClass(COMMITTER, BEGIN_TASK, CHECK_TASK);
 
     private PigAgent() {}
 
@@ -57,6 +54,6 @@ public final class PigAgent {
 
     static boolean hasRewrittenIterator(Class<?> type) {
         String prefix = type.getName().replace('.', '/') + "$";
-        return PLAN.spillSitesByClass().keySet().stream().anyMatch(name -> name.startsWith(prefix));
+        return PLAN.listClassNames().stream().anyMatch(name -> name.startsWith(prefix));
     }
 }

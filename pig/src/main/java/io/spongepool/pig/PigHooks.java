@@ -1,57 +1,80 @@
 package io.spongepool.pig;
 
+import io.spongepool.adapter.SpillCounter;
+import io.spongepool.adapter.SpillStore;
 import io.spongepool.agent.ReadFailureType;
 import io.spongepool.agent.RedirectedFile;
-import io.spongepool.agent.SpillStore;
 import java.io.File;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
+import org.apache.hadoop.mapreduce.Counter;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Called by the classes that {@link PigAgent} rewrites. The JVM has one session: a MapReduce task attempt has its own
- * JVM, and Pig also spills from a memory notification thread that belongs to no task.
+ * Called by the classes that {@link PigAgent} rewrites. Tasks share the JVM's current store: a MapReduce task attempt
+ * has its own JVM, and Pig also spills from a memory notification thread that belongs to no task.
  */
 public final class PigHooks {
     /** The bag methods that keep their tuples until the file is closed. Others, such as add and preMerge, do not. */
-    private static final Set<String> RECOVERING_METHODS = Set.of("spill", "proactive_spill");
-    /** In local mode, the failures of the JVM's earlier tasks must not fail later ones. */
-    private static final ThreadLocal<Long> INITIAL_FAILURE_COUNT = ThreadLocal.withInitial(() -> 0L);
+    private static final List<String> RECOVERING_METHODS = Arrays.asList("spill", "proactive_spill");
 
+    /** In local mode, the failures of the JVM's earlier tasks must not fail later ones. */
+    private static final ThreadLocal<List<SpillStore>> EARLIER_FAILED_STORES = new ThreadLocal<>();
+
+    private static final List<SpillStore> STORES = new ArrayList<>();
+    private static @Nullable SpillStore currentStore;
     private static @Nullable String socket;
-    private static @Nullable SpillStore store;
+    private static int attemptNumber;
 
     private PigHooks() {}
 
     /** A user's own bag class keeps its files on disk, because its code that reads them is not rewritten. */
     public static File createSpillFile(String prefix, @Nullable String suffix, Object bag) throws IOException {
+        File localFile = new File(System.getProperty("java.io.tmpdir"), prefix + UUID.randomUUID());
+        // Many UDFs, including Pig's own COV and COR, return null after any exception.
         Optional<RedirectedFile> file = PigAgent.hasRewrittenIterator(bag.getClass())
-                ? getStore().createFile(new File(System.getProperty("java.io.tmpdir"), prefix + UUID.randomUUID()))
+                ? RedirectedFile.tryCreate(getOrCreateStore(), localFile, ReadFailureType.IO_ERROR)
                 : Optional.empty();
-        if (file.isEmpty()) {
+        if (!file.isPresent()) {
             return File.createTempFile(prefix, suffix);
         }
         // The first two frames are this hook and DefaultAbstractBag.getSpillFile.
-        String writerMethod = StackWalker.getInstance()
-                .walk(frames -> frames.skip(2).findFirst())
-                .orElseThrow()
-                .getMethodName();
-        file.get().setRecoverable(RECOVERING_METHODS.contains(writerMethod));
+        StackTraceElement[] frames = new Throwable().getStackTrace();
+        file.get()
+                .getContent()
+                .setRecoverable(frames.length > 2 && RECOVERING_METHODS.contains(frames[2].getMethodName()));
         return file.get();
     }
 
-    public static synchronized void beginTask() {
-        if (store != null) {
-            INITIAL_FAILURE_COUNT.set(store.getFailureCount());
+    public static synchronized void beginTask(TaskAttemptContext context) {
+        List<SpillStore> failedStores = new ArrayList<>();
+        for (SpillStore store : STORES) {
+            if (store.getFailureRecord().hasFailed()) {
+                failedStores.add(store);
+                closeStore(store);
+            }
+        }
+        EARLIER_FAILED_STORES.set(failedStores);
+        if (failedStores.contains(currentStore)
+                || attemptNumber != context.getTaskAttemptID().getId()) {
+            currentStore = null;
+            attemptNumber = context.getTaskAttemptID().getId();
         }
     }
 
     /** Fails the attempt before it commits if spilled data was lost since its start, which a UDF may have ignored. */
-    public static synchronized void checkTask() {
-        if (store != null && store.getFailureCount() > INITIAL_FAILURE_COUNT.get()) {
-            store.checkFailure();
+    public static synchronized void checkTask(TaskAttemptContext context) {
+        List<SpillStore> ignoredStores = EARLIER_FAILED_STORES.get();
+        for (SpillStore store : STORES) {
+            if (ignoredStores == null || !ignoredStores.contains(store)) {
+                store.getFailureRecord().checkOutput();
+                store.publishCounters((name, delta) -> incrementCounter(context, name, delta));
+            }
         }
     }
 
@@ -59,20 +82,29 @@ public final class PigHooks {
         socket = path;
     }
 
-    private static synchronized SpillStore getStore() {
-        if (store == null) {
-            String processName = "process " + ProcessHandle.current().pid();
-            // Many UDFs, including Pig's own COV and COR, return null after any exception.
-            SpillStore newStore = new SpillStore(
-                    socket,
-                    "Pig " + System.getenv().getOrDefault("CONTAINER_ID", processName),
-                    ReadFailureType.IO_ERROR);
-            // Hadoop shuts its logging down before shutdown hooks run.
-            Runtime.getRuntime()
-                    .addShutdownHook(
-                            new Thread(() -> newStore.closeAndReport(System.err::println), "spongepool-close"));
-            store = newStore;
+    private static void incrementCounter(TaskAttemptContext context, SpillCounter name, long delta) {
+        Counter counter = context.getCounter(SpillCounter.GROUP, name.name());
+        // The Hadoop plugins may already have counted this task's fallback.
+        if (counter != null && (name != SpillCounter.FALLBACK_TASKS || counter.getValue() == 0)) {
+            counter.increment(delta);
         }
-        return store;
+    }
+
+    private static synchronized SpillStore getOrCreateStore() throws IOException {
+        if (currentStore == null) {
+            String processName =
+                    "process " + new File("/proc/self").getCanonicalFile().getName();
+            SpillStore store = new SpillStore(
+                    socket, "Pig " + System.getenv().getOrDefault("CONTAINER_ID", processName), attemptNumber);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> closeStore(store), "spongepool-close"));
+            STORES.add(store);
+            currentStore = store;
+        }
+        return currentStore;
+    }
+
+    /** Hadoop shuts its logging down before shutdown hooks run. */
+    private static void closeStore(SpillStore store) {
+        store.closeWithoutLogging().ifPresent(System.err::println);
     }
 }

@@ -54,6 +54,12 @@ class PigOnYarnTest {
             pig.waitUntil(() -> !owner.getStatusJson().contains(attemptId)
                     && !owner.getStatusJson().contains(bagSessionName));
 
+            // Attempt 1 spills to local disk, and attempt 2 to Spongepool again.
+            pig.waitUntil(() -> JobBarrier.isReached(directory));
+            assertThat(owner.getMetric("SESSIONS")).isZero();
+            JobBarrier.clearReached(directory);
+            yarn.runTool(JobClient.class, "-kill-task", attemptId.replaceFirst("0$", "1"));
+
             pig.waitUntil(() -> JobBarrier.isReached(directory));
             Fixtures.eraseLentMemory(cluster.getNodes().stream().skip(1).toList());
             JobBarrier.releaseTasks(directory);

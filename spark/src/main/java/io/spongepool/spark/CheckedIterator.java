@@ -1,30 +1,30 @@
 package io.spongepool.spark;
 
-import io.spongepool.agent.SpillStore;
+import io.spongepool.adapter.FailureRecord;
 import scala.collection.AbstractIterator;
 import scala.collection.Iterator;
 
 /** Returns neither a row nor the end of the rows once a spill has failed, even if upstream job code ignored that. */
-final class CheckedIterator<T> extends AbstractIterator<T> {
+public final class CheckedIterator<T> extends AbstractIterator<T> {
     private final Iterator<T> rows;
-    private final SpillStore store;
+    private final FailureRecord failureRecord;
 
-    CheckedIterator(Iterator<T> rows, SpillStore store) {
+    public CheckedIterator(Iterator<T> rows, FailureRecord failureRecord) {
         this.rows = rows;
-        this.store = store;
+        this.failureRecord = failureRecord;
     }
 
     @Override
     public boolean hasNext() {
         boolean hasNext = rows.hasNext();
-        store.checkFailure();
+        failureRecord.checkRow();
         return hasNext;
     }
 
     @Override
     public T next() {
         T row = rows.next();
-        store.checkFailure();
+        failureRecord.checkRow();
         return row;
     }
 

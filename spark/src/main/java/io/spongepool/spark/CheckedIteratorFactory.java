@@ -1,11 +1,12 @@
 package io.spongepool.spark;
 
-import io.spongepool.agent.SpillStore;
+import io.spongepool.adapter.FailureRecord;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.util.Objects;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
 import scala.collection.Iterator;
 
 /**
@@ -14,9 +15,9 @@ import scala.collection.Iterator;
  */
 final class CheckedIteratorFactory extends ClassValue<Constructor<?>> {
     @SuppressWarnings("unchecked") // The wrapper returns the elements of rows.
-    <T> Iterator<T> wrapIterator(Iterator<T> rows, SpillStore store) {
+    <T> Iterator<T> wrapIterator(Iterator<T> rows, FailureRecord failureRecord) {
         try {
-            return (Iterator<T>) get(rows.getClass()).newInstance(rows, store);
+            return (Iterator<T>) get(rows.getClass()).newInstance(rows, failureRecord);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("Spongepool cannot wrap " + rows.getClass(), e);
         }
@@ -25,12 +26,24 @@ final class CheckedIteratorFactory extends ClassValue<Constructor<?>> {
     @Override
     protected Constructor<?> computeValue(Class<?> iteratorClass) {
         try (InputStream classFile = CheckedIterator.class.getResourceAsStream("CheckedIterator.class")) {
-            return MethodHandles.lookup()
-                    .defineHiddenClass(Objects.requireNonNull(classFile).readAllBytes(), true)
-                    .lookupClass()
-                    .getDeclaredConstructor(Iterator.class, SpillStore.class);
+            return new CopyLoader()
+                    .defineCopy(new ClassReader(Objects.requireNonNull(classFile)))
+                    .getConstructor(Iterator.class, FailureRecord.class);
         } catch (IOException | ReflectiveOperationException e) {
             throw new LinkageError("Spongepool cannot define a wrapper for " + iteratorClass, e);
+        }
+    }
+
+    private static final class CopyLoader extends ClassLoader {
+        CopyLoader() {
+            super(CheckedIterator.class.getClassLoader());
+        }
+
+        Class<?> defineCopy(ClassReader original) {
+            ClassWriter copy = new ClassWriter(original, 0);
+            original.accept(copy, 0);
+            byte[] classFile = copy.toByteArray();
+            return defineClass(null, classFile, 0, classFile.length);
         }
     }
 }

@@ -1,20 +1,20 @@
 package io.spongepool.spark;
 
+import io.spongepool.agent.DeferredFile;
 import io.spongepool.agent.ReadFailureType;
 import io.spongepool.agent.RedirectedFile;
-import io.spongepool.agent.SpillStore;
 import io.spongepool.agent.StreamHooks;
 import java.io.File;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskContext$;
 import org.apache.spark.io.NioBufferedFileInputStream;
+import org.apache.spark.scheduler.TaskSet;
 import org.apache.spark.shuffle.ShuffleWriter;
 import org.apache.spark.shuffle.api.SingleSpillShuffleMapOutputWriter;
 import org.apache.spark.storage.DiskBlockManager;
@@ -25,25 +25,32 @@ import scala.Product2;
 import scala.Tuple2;
 import scala.collection.Iterator;
 
-/** Called by the classes that {@link SparkAgent} rewrites. It uses only methods that Spark 3.5 and 4 share. */
+/** Called by the classes that {@link SparkRewritePlan} names. It uses only methods that Spark 3.3 to 4 share. */
 public final class SparkHooks {
     /** Keyed by context and not by thread, because a task's helper threads spill under the same context. */
-    private static final Map<TaskContext, SpillStore> STORES = new ConcurrentHashMap<>();
+    private static final Map<TaskContext, TaskState> TASKS = new ConcurrentHashMap<>();
     /** Task code can replace Spark's own thread-local context before the task ends. */
     private static final ThreadLocal<TaskContext> RUNNING_TASK = new ThreadLocal<>();
 
     private static final CheckedIteratorFactory ITERATOR_FACTORY = new CheckedIteratorFactory();
 
+    private static final List<String> SPARK_WRITERS = Arrays.asList(
+            "org.apache.spark.shuffle.sort.BypassMergeSortShuffleWriter",
+            "org.apache.spark.shuffle.sort.SortShuffleWriter",
+            "org.apache.spark.shuffle.sort.UnsafeShuffleWriter");
+
     private SparkHooks() {}
+
+    public static void submitTasks(TaskSet tasks) {
+        if (tasks.properties() != null) {
+            TaskAccumulators.registerOnDriver(tasks.properties());
+        }
+    }
 
     public static void beginTask(TaskContext$ contexts, TaskContext context) {
         contexts.setTaskContext(context);
-        String taskName = SparkEnv.get().conf().get("spark.app.id", "spark") + " stage " + context.stageId() + "."
-                + context.stageAttemptNumber() + " partition " + context.partitionId() + " TID "
-                + context.taskAttemptId();
         RUNNING_TASK.set(context);
-        // An Error in Spark's read-ahead thread would terminate the executor.
-        STORES.put(context, new SpillStore(SparkAgent.getSocket(), taskName, ReadFailureType.IO_EXCEPTION));
+        TASKS.put(context, new TaskState(context));
     }
 
     /** Runs after all completion listeners, which may still read spills, whether the task succeeded or not. */
@@ -51,28 +58,44 @@ public final class SparkHooks {
         contexts.unset();
         TaskContext context = RUNNING_TASK.get();
         RUNNING_TASK.remove();
-        SpillStore store = context == null ? null : STORES.remove(context);
-        if (store != null) {
-            store.close();
+        TaskState task = context == null ? null : TASKS.remove(context);
+        if (task != null) {
+            task.store.close();
+            task.store.publishCounters((counter, value) -> TaskAccumulators.reportValue(context, counter, value));
             // The action's function and the listeners are downstream of every other check.
-            store.checkFailure();
+            task.store.getFailureRecord().checkOutput();
         }
     }
 
+    /**
+     * A plugin's writer, such as Comet's, may require the iterator class of its own RDD. Its rows cannot be checked
+     * one by one, so the task's later spills go to local disk, and the earlier ones are checked at the commit.
+     */
     public static <K, V> void writeShuffle(ShuffleWriter<K, V> writer, Iterator<Product2<K, V>> rows)
             throws IOException {
-        writer.write(checkRows(rows));
+        if (SPARK_WRITERS.contains(writer.getClass().getName())
+                || rows.getClass().getName().startsWith("scala.")) {
+            writer.write(checkRows(rows));
+            return;
+        }
+        TaskState task = findTask();
+        if (task != null) {
+            task.store.bypassPool("its shuffle writer is " + writer.getClass().getName());
+        }
+        checkFailure();
+        writer.write(rows);
+        checkFailure();
     }
 
     public static <T> Iterator<T> checkRows(Iterator<T> rows) {
-        SpillStore store = findStore();
-        return store == null ? rows : ITERATOR_FACTORY.wrapIterator(rows, store);
+        TaskState task = findTask();
+        return task == null ? rows : ITERATOR_FACTORY.wrapIterator(rows, task.store.getFailureRecord());
     }
 
     public static void checkFailure() {
-        SpillStore store = findStore();
-        if (store != null) {
-            store.checkFailure();
+        TaskState task = findTask();
+        if (task != null) {
+            task.store.getFailureRecord().checkOutput();
         }
     }
 
@@ -92,8 +115,10 @@ public final class SparkHooks {
     /** Most partition files are small, and are deleted before the page cache writes them to disk. */
     public static Tuple2<TempShuffleBlockId, File> createPartitionBlock(DiskBlockManager manager) {
         Tuple2<TempShuffleBlockId, File> block = manager.createTempShuffleBlock();
-        SpillStore store = findStore();
-        return store == null ? block : new Tuple2<>(block._1(), store.createDeferredFile(block._2()));
+        TaskState task = findTask();
+        return task == null
+                ? block
+                : new Tuple2<>(block._1(), new DeferredFile(block._2(), task.store, task.partitionBytes));
     }
 
     public static InputStream openBufferedInputStream(File file, int bufferBytes) throws IOException {
@@ -108,22 +133,23 @@ public final class SparkHooks {
             throws IOException {
         File localFile = new File(file.getPath());
         if (file instanceof RedirectedFile) {
-            try (InputStream input = StreamHooks.openInputStream(file);
-                    OutputStream output = new FileOutputStream(localFile)) {
-                input.transferTo(output);
-            }
+            ((RedirectedFile) file).getContent().moveToLocalFile(localFile);
         }
         writer.transferMapSpillFile(localFile, partitionLengths, checksums);
     }
 
-    private static @Nullable SpillStore findStore() {
+    private static @Nullable TaskState findTask() {
         TaskContext context = TaskContext.get();
-        return context == null ? null : STORES.get(context);
+        return context == null ? null : TASKS.get(context);
     }
 
     private static <T> Tuple2<T, File> redirectBlock(Tuple2<T, File> block) {
-        SpillStore store = findStore();
-        File file = store == null ? null : store.createFile(block._2()).orElse(null);
+        TaskState task = findTask();
+        // An Error in Spark's read-ahead thread would terminate the executor.
+        File file = task == null
+                ? null
+                : RedirectedFile.tryCreate(task.store, block._2(), ReadFailureType.IO_EXCEPTION)
+                        .orElse(null);
         return file == null ? block : new Tuple2<>(block._1(), file);
     }
 }

@@ -135,9 +135,9 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         List<String> settings = List.of(
                 "speculation=true", "speculation.task.duration.threshold=1s", "speculation.efficiency.enabled=false");
         try (JobProcess job = startJob("attempts", getAgentOptions(), settings)) {
-            job.waitUntil(() -> getOwner().getStatusJson().contains("TID 1"));
+            job.waitUntil(() -> getOwner().getStatusJson().contains("TID 2"));
             assertThat(getOwner().getMetric("SESSIONS"))
-                    .as("sessions after attempt 0 has failed")
+                    .as("sessions after attempts 0 and 1 have failed")
                     .isOne();
 
             // Spark starts a speculative attempt only on another host, and compares hosts by name.
@@ -164,7 +164,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
 
                 assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
                 assertThat(job.findLogLines(" files to Spongepool"))
-                        .as("attempts 0 and 1")
+                        .as("attempts 0 and 2")
                         .hasSize(2);
             }
         }
@@ -230,6 +230,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
     @Override
     protected void assertOutcomeOfFailedAttempt(JobProcess job) throws IOException {
         assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+        assertThat(job.findLogLines("because attempt 1 is a retry")).hasSize(1);
         assertThat(job.findLogLines("Lost task 0.0")).anyMatch(line -> line.contains("Spongepool could not read"));
     }
 

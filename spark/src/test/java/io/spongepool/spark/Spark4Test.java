@@ -2,9 +2,10 @@ package io.spongepool.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.adapter.SpillStore;
 import io.spongepool.agent.Payloads;
 import io.spongepool.agent.ReadFailureType;
-import io.spongepool.agent.SpillStore;
+import io.spongepool.agent.RedirectedFile;
 import io.spongepool.agent.StreamHooks;
 import java.io.File;
 import java.io.IOException;
@@ -23,10 +24,10 @@ class Spark4Test extends AbstractSparkTest {
     void copiesSingleSpillToMapOutput() throws IOException {
         Path mapOutput = createJobDirectory().resolve("map-output");
         byte[] payload = Payloads.generatePayload(1);
-        try (SpillStore store =
-                new SpillStore(getOwner().getSocket().toString(), "map task", ReadFailureType.IO_EXCEPTION)) {
-            File spill =
-                    store.createFile(mapOutput.resolveSibling("spill").toFile()).orElseThrow();
+        try (SpillStore store = new SpillStore(getOwner().getSocket().toString(), "map task", 0)) {
+            File spill = RedirectedFile.tryCreate(
+                            store, mapOutput.resolveSibling("spill").toFile(), ReadFailureType.IO_EXCEPTION)
+                    .orElseThrow();
             try (OutputStream output = StreamHooks.openOutputStream(spill)) {
                 output.write(payload);
             }
@@ -35,7 +36,7 @@ class Spark4Test extends AbstractSparkTest {
                     spill,
                     new long[] {payload.length},
                     new long[0]);
-            assertThat(spill.delete()).isTrue();
+            assertThat(spill.exists()).isFalse();
         }
         assertThat(mapOutput).hasBinaryContent(payload);
     }

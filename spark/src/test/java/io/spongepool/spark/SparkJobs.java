@@ -151,10 +151,10 @@ public final class SparkJobs {
     }
 
     private static void failOrStallEarlyAttempt(int attemptNumber) throws IOException, InterruptedException {
-        if (attemptNumber == 0) {
-            throw new IOException("Injected failure of attempt 0");
+        if (attemptNumber < 2) {
+            throw new IOException("Injected failure of attempt " + attemptNumber);
         }
-        if (attemptNumber == 1) {
+        if (attemptNumber == 2) {
             Thread.sleep(Long.MAX_VALUE);
         }
     }

@@ -1,0 +1,89 @@
+package io.spongepool.adapter;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.invoke.SwitchPoint;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attempt's first loss of spilled data. Job code performs spill I/O and may ignore what it throws, so the failure
+ * is thrown again by every later read and write, and before the attempt publishes output. Thread-safe.
+ */
+public final class FailureRecord {
+    private final String taskName;
+    private volatile String messageFormat = "Spongepool could not %s spill file %s of %s";
+    private String operation = "";
+    private String fileName = "";
+    private volatile @Nullable Throwable cause;
+
+    /** A separate class, so that a task that never calls {@link #checkRow} does not initialize method handles. */
+    private static final class Jvm {
+        /** Valid until any attempt fails. The JIT compiler treats it as a constant. */
+        static final SwitchPoint NO_FAILURES = new SwitchPoint();
+    }
+
+    FailureRecord(String taskName) {
+        this.taskName = taskName;
+    }
+
+    /** Sets the start of messages. Its arguments are the operation, the file, the task, and "to" or "from". */
+    public void setMessageFormat(String format) {
+        messageFormat = format;
+    }
+
+    public boolean hasFailed() {
+        return cause != null;
+    }
+
+    /**
+     * Call this before output is published.
+     *
+     * @throws UncheckedIOException if spilled data was lost
+     */
+    public void checkOutput() {
+        if (hasFailed()) {
+            IOException failure = describeFailure();
+            throw new UncheckedIOException(failure.getMessage(), failure);
+        }
+    }
+
+    /** As {@link #checkOutput}, and compiles to no instruction while no attempt in the JVM has failed. */
+    public void checkRow() {
+        if (Jvm.NO_FAILURES.hasBeenInvalidated()) {
+            checkOutput();
+        }
+    }
+
+    void checkOperation() throws IOException {
+        if (hasFailed()) {
+            throw describeFailure();
+        }
+    }
+
+    /** Sets its fields before it allocates anything, because {@code failure} may be an OutOfMemoryError. */
+    synchronized void recordFailure(String failedOperation, String failedFileName, Throwable failure) {
+        if (cause == null) {
+            operation = failedOperation;
+            fileName = failedFileName;
+            cause = failure;
+        }
+        SwitchPoint.invalidateAll(new SwitchPoint[] {Jvm.NO_FAILURES});
+    }
+
+    /**
+     * The result is never an {@code EOFException}, which Spark and Pig take as the normal end of a spill file. It does
+     * not refer to {@code failure}, because a Spark driver without the agent could not deserialize that.
+     */
+    IOException describeFailure(String failedOperation, String failedFileName, Throwable failure) {
+        String preposition = failedOperation.equals("write") ? "to" : "from";
+        IOException description = new IOException(
+                String.format(messageFormat, failedOperation, failedFileName, taskName, preposition) + ": " + failure);
+        description.setStackTrace(failure.getStackTrace());
+        return description;
+    }
+
+    private synchronized IOException describeFailure() {
+        return describeFailure(operation, fileName, Objects.requireNonNull(cause));
+    }
+}

@@ -1,0 +1,111 @@
+package io.spongepool.adapter;
+
+import io.spongepool.client.SpillFile;
+import io.spongepool.client.SpillInputStream;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a sealed file's head and tail by position, and buffers small reads without locking. */
+final class RangeReader implements Closeable {
+    /** Callers that read this much have their own buffer, so they need no heap for another. */
+    private static final int MIN_UNBUFFERED_BYTES = 8 << 10;
+
+    private static final byte[] NO_BUFFER = {};
+
+    private final StoredFile file;
+    private final LocalTail tail;
+    private final long fileLength;
+    private final long headLength;
+    private final @Nullable SpillInputStream headInput;
+
+    /** Not a channel, which an interrupt would close. */
+    private @Nullable RandomAccessFile tailInput;
+
+    private byte[] buffer = NO_BUFFER;
+    private long bufferStart;
+    private long bufferEnd;
+
+    RangeReader(StoredFile file, @Nullable SpillFile head, LocalTail tail) throws IOException {
+        this.file = file;
+        this.tail = tail;
+        this.fileLength = file.getLength();
+        this.headLength = fileLength - tail.getLength();
+        this.headInput = head == null || headLength == 0 ? null : head.openInputStream();
+    }
+
+    /** Requires a {@code position} below the file's length. */
+    int readByte(long position) throws IOException {
+        if (!isBuffered(position)) {
+            fillBuffer(position);
+        }
+        return buffer[(int) (position - bufferStart)] & 0xFF;
+    }
+
+    /** Requires a range within the file. Returns how many bytes it has read, which is at least 1. */
+    int readBytes(long position, byte[] target, int offset, int count) throws IOException {
+        if (!isBuffered(position)) {
+            if (count >= MIN_UNBUFFERED_BYTES) {
+                return readUnbuffered(position, target, offset, count);
+            }
+            fillBuffer(position);
+        }
+        int copiedBytes = (int) Math.min(count, bufferEnd - position);
+        System.arraycopy(buffer, (int) (position - bufferStart), target, offset, copiedBytes);
+        return copiedBytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (tailInput != null) {
+            tailInput.close();
+        }
+        if (headInput != null) {
+            headInput.close();
+        }
+    }
+
+    private boolean isBuffered(long position) {
+        return position >= bufferStart && position < bufferEnd;
+    }
+
+    private void fillBuffer(long position) throws IOException {
+        bufferStart = position;
+        bufferEnd = position;
+        try {
+            if (buffer.length == 0) {
+                buffer = new byte[(int) Math.min(StoredInputStream.BUFFER_BYTES, fileLength)];
+            }
+        } catch (OutOfMemoryError e) {
+            throw file.handleReadFailure(e);
+        }
+        bufferEnd += readUnbuffered(position, buffer, 0, (int) Math.min(buffer.length, fileLength - position));
+    }
+
+    private int readUnbuffered(long position, byte[] target, int offset, int count) throws IOException {
+        file.checkReadable();
+        try {
+            int readBytes;
+            if (headInput != null && position < headLength) {
+                if (headInput.getPosition() != position) {
+                    headInput.seek(position);
+                }
+                readBytes = headInput.read(target, offset, count);
+            } else {
+                if (tailInput == null) {
+                    tailInput = new RandomAccessFile(tail.getFile(), "r");
+                }
+                tailInput.seek(position - headLength);
+                readBytes = tailInput.read(target, offset, count);
+            }
+            if (readBytes <= 0) {
+                throw new EOFException("The file ends at " + position + " instead of " + fileLength + " bytes");
+            }
+            return readBytes;
+        } catch (IOException | RuntimeException | Error e) {
+            throw file.handleReadFailure(e);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package io.spongepool.adapter;
+
+import io.spongepool.client.SpillFile;
+import io.spongepool.client.SpillSession;
+import io.spongepool.client.SpillStatistics;
+import io.spongepool.protocol.Tier;
+import java.io.IOException;
+import java.nio.file.Paths;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The spill files of one task attempt, under the same rules in every engine (journal/adapter-fallback.md). Thread-safe.
+ *
+ * <ul>
+ *   <li>The session opens at the first spill. If it cannot, the attempt uses local disk.
+ *   <li>After a refused write, the rest of that file and all later files go to local disk.
+ *   <li>Lost data fails the attempt, through its {@link FailureRecord}.
+ *   <li>An attempt with an odd number uses local disk, so a job never depends on Spongepool twice in a row.
+ * </ul>
+ */
+public final class SpillStore implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpillStore.class);
+
+    private final String socket;
+    private final String taskName;
+    private final FailureRecord failureRecord;
+    private final AtomicBoolean hasFallenBack = new AtomicBoolean();
+    private final AtomicLong sealedBytes = new AtomicLong();
+    private final AtomicLong sealedFileCount = new AtomicLong();
+    private final Set<LocalTail> localTails = ConcurrentHashMap.newKeySet();
+    private final Map<SpillCounter, Long> publishedCounters = new EnumMap<>(SpillCounter.class);
+    private @Nullable OpenListener openListener;
+    private @Nullable String bypassReason;
+    private @Nullable SpillSession session;
+    private volatile boolean isClosed;
+
+    /** Prepares an engine for files in Spongepool. */
+    public interface OpenListener {
+        /** Runs before any call of {@link #tryOpen} returns true. If it throws, the attempt uses local disk. */
+        void onOpen() throws ReflectiveOperationException;
+    }
+
+    /**
+     * Creates a store without contacting the node.
+     *
+     * @param socket the node's socket, or null or blank for the client's default
+     * @param attemptNumber 0 for a task's first attempt
+     */
+    public SpillStore(@Nullable String socket, String taskName, int attemptNumber) {
+        this.socket = socket == null ? "" : socket.trim();
+        this.taskName = taskName;
+        this.failureRecord = new FailureRecord(taskName);
+        if (attemptNumber % 2 == 1) {
+            bypassReason = "attempt " + attemptNumber + " is a retry or speculative";
+        }
+    }
+
+    public synchronized void setOpenListener(OpenListener listener) {
+        openListener = listener;
+    }
+
+    public FailureRecord getFailureRecord() {
+        return failureRecord;
+    }
+
+    /** Opens the session unless the attempt has fallen back, and returns {@link #isOpen}. */
+    public synchronized boolean tryOpen() {
+        if (bypassReason != null && hasFallenBack.compareAndSet(false, true)) {
+            LOGGER.info("{} spills to local disk instead of Spongepool, because {}", taskName, bypassReason);
+        }
+        if (session == null && !isClosed && !hasFallenBack.get()) {
+            openSession();
+        }
+        return isOpen();
+    }
+
+    /** Whether the session is open. It stays open after a later fallback, for the files that it has. */
+    public synchronized boolean isOpen() {
+        return session != null && !isClosed;
+    }
+
+    /** Returns a file that starts in Spongepool, or nothing if the engine must create its stock file. */
+    public Optional<StoredFile> tryCreateFile(String name, LocalFileAllocator allocator) {
+        StoredFile file = createFile(name, allocator);
+        return file.startsInPool() ? Optional.of(file) : Optional.empty();
+    }
+
+    /** Returns a file that starts in Spongepool if it can, and otherwise in the file that {@code allocator} names. */
+    public synchronized StoredFile createFile(String name, LocalFileAllocator allocator) {
+        SpillFile head = null;
+        if (tryOpen() && session != null && !hasFallenBack.get()) {
+            try {
+                head = session.createFile();
+            } catch (IOException e) {
+                switchToLocalDisk(e.toString());
+            }
+        }
+        return new StoredFile(this, name, head, new LocalTail(this, name, allocator));
+    }
+
+    /** Sends all later files to local disk, counts the attempt in {@code FALLBACK_TASKS} and warns once. */
+    public void switchToLocalDisk(String reason) {
+        // No lock: the client calls this under its own, which publishCounters acquires after this object's.
+        if (hasFallenBack.compareAndSet(false, true)) {
+            LOGGER.warn("Spongepool is unavailable, so {} spills to local disk: {}", taskName, reason);
+        }
+    }
+
+    /** As {@link #switchToLocalDisk} for an expected case: it does not warn, and counts only if a spill follows. */
+    public synchronized void bypassPool(String reason) {
+        bypassReason = reason;
+    }
+
+    /** Passes each counter's change since the previous call to {@code sink}. Call it again after {@link #close}. */
+    public synchronized void publishCounters(SpillCounter.Sink sink) {
+        publishCounter(sink, SpillCounter.FALLBACK_TASKS, hasFallenBack.get() ? 1 : 0);
+        if (session == null) {
+            return;
+        }
+        SpillStatistics statistics = session.getStatistics();
+        publishCounter(
+                sink, SpillCounter.SPILLED_BYTES, statistics.writtenBytes().getTotal());
+        for (Tier tier : Tier.values()) {
+            publishCounter(
+                    sink,
+                    SpillCounter.valueOf(tier + "_BYTES"),
+                    statistics.writtenBytes().get(tier));
+        }
+        publishCounter(sink, SpillCounter.BLOCKED_MILLIS, TimeUnit.NANOSECONDS.toMillis(statistics.blockedNanos()));
+    }
+
+    /** Frees the remaining files and logs the totals. It never throws, because the attempt has read all it needs. */
+    @Override
+    public void close() {
+        Optional<String> totals = closeWithoutLogging();
+        if (totals.isPresent()) {
+            LOGGER.info(totals.get());
+        }
+    }
+
+    /** As {@link #close}, but returns the line with the totals. Returns nothing if the store was already closed. */
+    public synchronized Optional<String> closeWithoutLogging() {
+        if (isClosed) {
+            return Optional.empty();
+        }
+        isClosed = true;
+        closeSession();
+        for (LocalTail tail : localTails) {
+            tail.delete();
+        }
+        return describeTotals();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void recordSealedFile(long poolBytes) {
+        sealedBytes.addAndGet(poolBytes);
+        sealedFileCount.incrementAndGet();
+    }
+
+    void addLocalTail(LocalTail tail) {
+        localTails.add(tail);
+    }
+
+    void removeLocalTail(LocalTail tail) {
+        localTails.remove(tail);
+    }
+
+    /** Returns the log line with the attempt's totals, or nothing if it has opened no session. */
+    private Optional<String> describeTotals() {
+        if (session == null) {
+            return Optional.empty();
+        }
+        SpillStatistics statistics = session.getStatistics();
+        return Optional.of(taskName + " spilled " + sealedBytes + " bytes in " + sealedFileCount
+                + " files to Spongepool and was blocked for " + TimeUnit.NANOSECONDS.toMillis(statistics.blockedNanos())
+                + " ms; " + statistics.writtenBytes());
+    }
+
+    private void openSession() {
+        try {
+            session =
+                    SpillSession.open(socket.isEmpty() ? SpillSession.getDefaultSocket() : Paths.get(socket), taskName);
+            if (openListener != null) {
+                openListener.onOpen();
+            }
+        } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {
+            switchToLocalDisk(e.toString());
+            closeSession();
+            session = null;
+        }
+    }
+
+    private void closeSession() {
+        try {
+            if (session != null) {
+                session.close();
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Spongepool could not close the session of {}: {}", taskName, e.toString());
+        }
+    }
+
+    private void publishCounter(SpillCounter.Sink sink, SpillCounter counter, long value) {
+        long delta = value - publishedCounters.getOrDefault(counter, 0L);
+        if (delta != 0) {
+            publishedCounters.put(counter, value);
+            sink.incrementCounter(counter, delta);
+        }
+    }
+}

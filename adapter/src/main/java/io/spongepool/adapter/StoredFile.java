@@ -1,0 +1,216 @@
+package io.spongepool.adapter;
+
+import io.spongepool.client.SpillFile;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A spill file that is written once and then read. Its head is in Spongepool, and its tail, which is empty unless a
+ * write was refused, is in a local file. Thread-safe; its streams are not.
+ *
+ * <p>A failed read or write throws a plain {@code IOException} and enters the attempt's {@link FailureRecord}.
+ */
+public final class StoredFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoredFile.class);
+    private static final int COPY_BUFFER_BYTES = 128 << 10;
+
+    private final SpillStore store;
+    private final FailureRecord failureRecord;
+    private final String name;
+    private final @Nullable SpillFile head;
+    private final LocalTail tail;
+    private final StoredOutputStream output = new StoredOutputStream(this);
+    private @Nullable OutputStream destination;
+    private volatile @Nullable Throwable writeFailure;
+    private volatile boolean isRecoverable;
+    private volatile boolean isSealed;
+    private volatile boolean isDeleted;
+
+    /** Engines reopen a file for each partition or batch. Reusing the reader keeps its buffer and its prefetch. */
+    private @Nullable RangeReader idleReader;
+
+    StoredFile(SpillStore store, String name, @Nullable SpillFile head, LocalTail tail) {
+        this.store = store;
+        this.failureRecord = store.getFailureRecord();
+        this.name = name;
+        this.head = head;
+        this.tail = tail;
+    }
+
+    /** Returns the file's only output stream, which is buffered. Closing it seals the file. */
+    public OutputStream getOutputStream() {
+        return output;
+    }
+
+    /** Returns a new buffered stream at position 0. The output stream must have been closed. */
+    public synchronized StoredInputStream openInputStream() throws IOException {
+        Throwable failure = writeFailure;
+        if (failure != null) {
+            // The engine has ignored the failure, so it has no other copy of the content.
+            failureRecord.recordFailure("write", name, failure);
+        }
+        failureRecord.checkOperation();
+        RangeReader reader = idleReader;
+        idleReader = null;
+        try {
+            if (isDeleted || !isSealed) {
+                throw new IOException(isDeleted ? "it is deleted" : "its output stream is still open");
+            }
+            return new StoredInputStream(this, reader != null ? reader : new RangeReader(this, head, tail));
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            failureRecord.recordFailure("open", name, e);
+            throw failureRecord.describeFailure("open", name, e);
+        }
+    }
+
+    /** Returns the number of bytes written. Before the file is sealed, only the writing thread gets a current value. */
+    public long getLength() {
+        return output.getLength();
+    }
+
+    /** Returns how many of the bytes are in the local file. */
+    public long getLocalBytes() {
+        return tail.getLength();
+    }
+
+    public boolean isDeleted() {
+        return isDeleted;
+    }
+
+    /** Sets whether the writer still has all of the content elsewhere, so that a failed write loses no data. */
+    public void setRecoverable(boolean isRecoverable) {
+        this.isRecoverable = isRecoverable;
+    }
+
+    /** Writes the content to {@code target}, which may be the allocator's file, and deletes this file. */
+    public void moveToLocalFile(File target) throws IOException {
+        tail.vacatePath(target);
+        try (StoredInputStream input = openInputStream();
+                OutputStream copy = new FileOutputStream(target)) {
+            byte[] buffer = new byte[COPY_BUFFER_BYTES];
+            for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+                copy.write(buffer, 0, count);
+            }
+        }
+        delete();
+    }
+
+    /** Returns false if the file was already deleted. A failure is only logged, because it loses no data. */
+    public synchronized boolean delete() {
+        if (isDeleted) {
+            return false;
+        }
+        isDeleted = true;
+        closeReader(idleReader);
+        idleReader = null;
+        try {
+            if (head != null) {
+                head.delete();
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Spongepool could not delete spill file {}; it is freed when the task ends", name, e);
+        }
+        tail.delete();
+        return true;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    boolean startsInPool() {
+        return head != null;
+    }
+
+    void appendBytes(byte[] source, int offset, int count) throws IOException {
+        checkWritable();
+        try {
+            openDestination().write(source, offset, count);
+        } catch (IOException | RuntimeException | Error e) {
+            throw handleWriteFailure(e);
+        }
+    }
+
+    void sealContent() throws IOException {
+        if ((isDeleted && writeFailure == null) || store.isClosed()) {
+            return;
+        }
+        checkWritable();
+        try {
+            openDestination().close();
+            tail.close();
+            long storedBytes = (head == null ? 0 : head.length()) + tail.getLength();
+            if (storedBytes != getLength()) {
+                throw new IOException(storedBytes + " of " + getLength() + " bytes are stored");
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            throw handleWriteFailure(e);
+        }
+        isSealed = true;
+        if (head != null) {
+            store.recordSealedFile(head.length());
+        }
+    }
+
+    void checkReadable() throws IOException {
+        failureRecord.checkOperation();
+    }
+
+    IOException handleReadFailure(Throwable cause) {
+        // No data is lost otherwise: Spark deletes spills while its read-ahead threads still read them.
+        if (!isDeleted && !store.isClosed()) {
+            failureRecord.recordFailure("read", name, cause);
+        }
+        return failureRecord.describeFailure("read", name, cause);
+    }
+
+    synchronized void releaseReader(RangeReader reader, boolean isAtEnd) {
+        if (idleReader == null && !isDeleted && !isAtEnd) {
+            idleReader = reader;
+        } else {
+            closeReader(reader);
+        }
+    }
+
+    private OutputStream openDestination() throws IOException {
+        if (destination == null) {
+            destination = head == null ? tail : head.openOutputStream();
+        }
+        return destination;
+    }
+
+    private void checkWritable() throws IOException {
+        Throwable failure = writeFailure;
+        if (failure != null) {
+            throw failureRecord.describeFailure("write", name, failure);
+        }
+        failureRecord.checkOperation();
+    }
+
+    private IOException handleWriteFailure(Throwable cause) {
+        writeFailure = cause;
+        if (!isRecoverable) {
+            failureRecord.recordFailure("write", name, cause);
+        }
+        // Pig would retry the spill for every added tuple, and drops a failed file without deleting it.
+        store.switchToLocalDisk(cause.toString());
+        delete();
+        return failureRecord.describeFailure("write", name, cause);
+    }
+
+    private void closeReader(@Nullable RangeReader reader) {
+        try {
+            if (reader != null) {
+                reader.close();
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Spongepool could not close a reader of spill file {}", name, e);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.spongepool.adapter;
+
+import static io.spongepool.adapter.SpillCounter.FALLBACK_TASKS;
+import static io.spongepool.adapter.SpillCounter.SPILLED_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spongepool.node.cluster.LocalCluster;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs against one real node, which refuses writes beyond about 48 MiB. */
+class SpillStoreTest {
+    private static final byte[] CONTENT = new byte[96 << 20];
+    private static LocalCluster cluster;
+
+    private final Map<SpillCounter, Long> counters = new EnumMap<>(SpillCounter.class);
+    private final SplittableRandom random = new SplittableRandom(2);
+
+    @TempDir
+    private Path directory;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path clusterDirectory) throws IOException {
+        new SplittableRandom(1).nextBytes(CONTENT);
+        cluster = LocalCluster.builder(clusterDirectory.resolve("cluster"))
+                .nodeCount(1)
+                .memoryBytes(16L << 20)
+                .diskBytes(16L << 20)
+                .setting("staging.size", "16m")
+                .start();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false", "2, true", "1001, false"})
+    void alternatesAttemptsBetweenPoolAndLocalDisk(int attemptNumber, boolean expectsPool) throws IOException {
+        try (SpillStore store = createStore(attemptNumber)) {
+            assertThat(publishCounters(store)).isEmpty();
+            StoredFile file = writeFile(store, "run", 300_000);
+            verifyContent(file, 300_000);
+            assertThat(file.getLocalBytes()).isEqualTo(expectsPool ? 0 : 300_000);
+            publishCounters(store);
+            assertThat(publishCounters(store))
+                    .containsEntry(expectsPool ? SPILLED_BYTES : FALLBACK_TASKS, expectsPool ? 300_000L : 1L)
+                    .doesNotContainKey(expectsPool ? FALLBACK_TASKS : SPILLED_BYTES);
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void usesLocalDiskIfOpenListenerFails() {
+        try (SpillStore store = createStore(0)) {
+            store.setOpenListener(() -> {
+                throw new NoSuchFieldException("injected");
+            });
+            assertThat(store.tryOpen()).isFalse();
+            assertThat(store.tryCreateFile("run", this::allocateFile)).isEmpty();
+            assertThat(publishCounters(store)).containsOnlyKeys(FALLBACK_TASKS);
+        }
+    }
+
+    @Test
+    void movesContentToThePathOfItsOwnTail() throws IOException {
+        try (SpillStore store = createStore(1)) {
+            writeFile(store, "run", 300_000).moveToLocalFile(allocateFile("run"));
+        }
+        assertThat(directory.toFile().list()).containsExactly("run");
+        assertThat(directory.resolve("run")).hasBinaryContent(Arrays.copyOf(CONTENT, 300_000));
+    }
+
+    @Test
+    void failsLaterOperationsAndOutputAfterFailedRead() throws IOException {
+        try (SpillStore store = createStore(1)) {
+            StoredFile lost = writeFile(store, "lost", 100_000);
+            StoredFile intact = writeFile(store, "intact", 100_000);
+            Files.write(directory.resolve("lost"), new byte[10]);
+            assertThatThrownBy(() -> lost.openInputStream().read(new byte[100_000]))
+                    .isExactlyInstanceOf(IOException.class)
+                    .hasNoCause()
+                    .hasMessageStartingWith("Spongepool could not read spill file lost of test task");
+            assertThatThrownBy(intact::openInputStream).hasMessageContaining("spill file lost");
+            assertThatThrownBy(() -> writeFile(store, "later", 1)).hasMessageContaining("spill file lost");
+            assertThatThrownBy(store.getFailureRecord()::checkOutput).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(store.getFailureRecord()::checkRow).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    void recordsRecoverableWriteFailureOnlyIfTheFileIsRead() {
+        try (SpillStore store = createStore(1)) {
+            StoredFile file = store.createFile("run", name -> {
+                throw new OutOfMemoryError("injected");
+            });
+            file.setRecoverable(true);
+            assertThatThrownBy(() -> file.getOutputStream().write(CONTENT)).hasMessageContaining("injected");
+            assertThatThrownBy(file.getOutputStream()::close).hasMessageContaining("injected");
+            assertThat(store.getFailureRecord().hasFailed()).isFalse();
+            assertThatThrownBy(file::openInputStream).hasMessageContaining("could not write");
+            assertThat(store.getFailureRecord().hasFailed()).isTrue();
+        }
+    }
+
+    @Test
+    void recordsUncheckedWriteFailure() {
+        try (SpillStore store = createStore(0)) {
+            OutputStream output = store.createFile("run", this::allocateFile).getOutputStream();
+            assertThatThrownBy(() -> output.write(new byte[1], 0, 100_000)).hasMessageContaining("could not write");
+            assertThatThrownBy(store.getFailureRecord()::checkOutput).hasMessageContaining("IndexOutOfBounds");
+        }
+    }
+
+    @Test
+    void recordsNoFailureForReadOfDeletedFile() throws IOException {
+        try (SpillStore store = createStore(0)) {
+            StoredFile file = writeFile(store, "run", 300_000);
+            StoredInputStream input = file.openInputStream();
+            file.delete();
+            assertThatThrownBy(input::read).isInstanceOf(IOException.class);
+            assertThat(store.getFailureRecord().hasFailed()).isFalse();
+        }
+    }
+
+    private SpillStore createStore(int attemptNumber) {
+        return new SpillStore(" " + cluster.getNode(0).getSocket(), "test task", attemptNumber);
+    }
+
+    private File allocateFile(String name) {
+        return directory.resolve(name).toFile();
+    }
+
+    private Map<SpillCounter, Long> publishCounters(SpillStore store) {
+        store.publishCounters((counter, delta) -> counters.merge(counter, delta, Long::sum));
+        return counters;
+    }
+
+    private StoredFile writeFile(SpillStore store, String name, int length) throws IOException {
+        StoredFile file = store.createFile(name, this::allocateFile);
+        try (OutputStream output = file.getOutputStream()) {
+            while (file.getLength() < length) {
+                appendRandomRange(file, output, length);
+            }
+        }
+        return file;
+    }
+
+    private void appendRandomRange(StoredFile file, OutputStream output, int maxLength) throws IOException {
+        int offset = (int) file.getLength();
+        int count = Math.min(maxLength - offset, chooseTransferBytes());
+        if (count == 1) {
+            output.write(CONTENT[offset]);
+        } else {
+            output.write(CONTENT, offset, count);
+        }
+    }
+
+    /** Reads the whole file in order, and then ranges at random positions through reopened streams. */
+    private void verifyContent(StoredFile file, int length) throws IOException {
+        assertThat(file.getLength()).isEqualTo(length);
+        try (StoredInputStream input = file.openInputStream()) {
+            while (input.getPosition() < length) {
+                verifyNextRange(input, length);
+            }
+            assertThat(input.read()).isEqualTo(-1);
+        }
+        for (int index = 0; index < 20; index++) {
+            try (StoredInputStream input = file.openInputStream()) {
+                input.seek(random.nextInt(length));
+                verifyNextRange(input, length);
+            }
+        }
+    }
+
+    private void verifyNextRange(StoredInputStream input, int length) throws IOException {
+        int offset = (int) input.getPosition();
+        byte[] bytes = new byte[chooseTransferBytes()];
+        int count = Math.min(bytes.length, length - offset);
+        if (bytes.length == 1) {
+            bytes[0] = (byte) input.read();
+        } else {
+            assertThat(input.read(bytes)).isEqualTo(count);
+        }
+        assertThat(Arrays.mismatch(bytes, 0, count, CONTENT, offset, offset + count))
+                .isEqualTo(-1);
+    }
+
+    private int chooseTransferBytes() {
+        return 1 + random.nextInt(1 << random.nextInt(19));
+    }
+}
