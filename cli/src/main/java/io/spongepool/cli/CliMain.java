@@ -1,11 +1,11 @@
 package io.spongepool.cli;
 
+import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -58,11 +58,7 @@ public final class CliMain {
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {
-                "spongepool "
-                        + Objects.requireNonNullElse(
-                                CliMain.class.getPackage().getImplementationVersion(), "(not packaged)")
-            };
+            return new String[] {"spongepool " + BuildInfo.readBuild()};
         }
     }
 

@@ -1,6 +1,7 @@
 package io.spongepool.core;
 
-import io.spongepool.core.api.AdminService;
+import io.spongepool.core.admin.AdminService;
+import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.SpillService;
@@ -11,16 +12,18 @@ import io.spongepool.core.holder.Holder;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.membership.Tracker;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerListener;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.owner.Owner;
 import io.spongepool.core.port.Environment;
+import io.spongepool.core.status.Build;
 import io.spongepool.core.status.Metric;
-import io.spongepool.core.status.NodeStatus;
-import io.spongepool.core.status.NodeSummary;
+import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.TierBytes;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The state machines of one node. After construction, use it and its services only on the core executor. */
 public final class NodeCore {
@@ -33,6 +36,7 @@ public final class NodeCore {
     private final Owner owner;
     private final AdminService adminService = new Administration();
     private final PeerListener peerListener = new Dispatcher();
+    private Build build = Build.UNKNOWN;
 
     public NodeCore(NodeInfo self, CoreSettings settings, Environment environment) {
         context = new NodeContext(self, settings, environment, this::compactLog);
@@ -60,6 +64,10 @@ public final class NodeCore {
         compactLog();
         owner.start();
         context.ticker.start(this::onTick);
+    }
+
+    public void setBuild(Build build) {
+        this.build = build;
     }
 
     public SpillService getSpillService() {
@@ -91,6 +99,8 @@ public final class NodeCore {
     }
 
     private NodeSummary createSummary() {
+        holder.updateGauges();
+        owner.updateGauges();
         List<SessionStatus> sessions = owner.listSessions();
         return new NodeSummary(
                 context.self,
@@ -103,7 +113,15 @@ public final class NodeCore {
                 sessions.size(),
                 owner.countDegradedStripes(),
                 sessions.isEmpty() ? "" : sessions.get(0).taskName(),
-                sessions.isEmpty() ? 0 : sessions.get(0).storedBytes().getTotal());
+                sessions.isEmpty() ? 0 : sessions.get(0).storedBytes().getTotal(),
+                new NodeSummary.Details(
+                        build,
+                        context.metrics.get(Metric.RECLAIM_REMAINING_BYTES),
+                        context.problems.listProblems(),
+                        sessions.stream()
+                                .limit(NodeSummary.Details.MAX_SESSION_COUNT)
+                                .map(SessionStatus::truncateTaskName)
+                                .toList()));
     }
 
     private final class Dispatcher implements PeerListener {
@@ -161,13 +179,18 @@ public final class NodeCore {
         }
 
         @Override
+        public void addProblemSource(Supplier<List<Problem>> source) {
+            context.problems.addSource(source);
+        }
+
+        @Override
         public NodeStatus getStatus() {
             NodeSummary summary = createSummary();
             context.metrics.set(Metric.DEGRADED_STRIPES, summary.degradedStripeCount());
             capacity.updateGauges();
             membership.updateGauges();
-            holder.updateGauges();
-            owner.updateGauges();
+            context.metrics.set(
+                    Metric.PROBLEMS, summary.inferDetails().problems().size());
             return new NodeStatus(
                     summary, context.metrics.createSnapshot(), owner.getPlacedBytes(), owner.listSessions());
         }

@@ -1,9 +1,9 @@
 package io.spongepool.node;
 
-import io.spongepool.core.api.AdminService;
+import io.spongepool.core.admin.AdminService;
+import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.port.Scheduler;
 import io.spongepool.core.status.Metric;
-import io.spongepool.core.status.NodeStatus;
 import java.util.concurrent.TimeUnit;
 
 /** Shrinks the heap once after each load. An idle node allocates too little to cause a full collection by itself. */

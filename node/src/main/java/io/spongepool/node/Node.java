@@ -1,15 +1,16 @@
 package io.spongepool.node;
 
 import io.spongepool.core.NodeCore;
-import io.spongepool.core.api.AdminService;
+import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.port.MetadataLog;
 import io.spongepool.core.status.Metric;
+import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
+import io.spongepool.node.admin.HostStatus;
 import io.spongepool.node.admin.NodeAdminHandler;
-import io.spongepool.node.admin.NodeSnapshot;
 import io.spongepool.node.admin.StatusCollector;
 import io.spongepool.node.admin.StatusSource;
 import io.spongepool.node.buffer.NodeAllocator;
@@ -98,19 +99,16 @@ final class Node {
                         new ProcfsProcessMonitor(),
                         new OperatorLog()));
         admin = nodeCore.getAdminService();
+        nodeCore.setBuild(BuildInfo.readBuild());
         startCore(nodeCore, memoryDirectory);
 
         PoolLimitController poolLimit = PoolLimitController.start(
                 ComponentSettings.createPoolSettings(config), admin, localMemory, lentMemory, core);
         network.start(nodeCore.getPeerListener());
-        StatusSource status = new StatusCollector(
-                admin,
-                core,
-                nodeStatus -> new NodeSnapshot(
-                        nodeStatus,
-                        network.getMetrics(),
-                        disk.listFailedDirectories(),
-                        credentials == null ? null : credentials.getExpiry()));
+        HostStatus hostStatus = new HostStatus(
+                network::getMetrics, disk::listFailedDirectories, credentials == null ? null : credentials.getExpiry());
+        core.execute(() -> admin.addProblemSource(hostStatus::listProblems));
+        StatusSource status = new StatusCollector(admin, core, hostStatus::createSnapshot);
         if (config.get(Settings.HTTP_PORT) != 0) {
             registerResource(StatusServer.start(config.resolveHttpAddress(), status));
         }

@@ -8,6 +8,7 @@ import io.spongepool.node.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -38,9 +39,15 @@ final class ReferenceDocumentsTest {
                         .map(sample -> "| `%s%s` | %s | %s |"
                                 .formatted(
                                         sample.getPrometheusName(),
-                                        sample.tier() == null ? "" : "{tier}",
-                                        sample.isCounter() ? "counter" : "gauge",
-                                        sample.description()))
+                                        sample.labels().isEmpty()
+                                                ? ""
+                                                : "{"
+                                                        + String.join(
+                                                                ",",
+                                                                new TreeSet<>(sample.labels()
+                                                                        .keySet())) + "}",
+                                        sample.metric().isCounter() ? "counter" : "gauge",
+                                        sample.metric().getDescription()))
                         .distinct());
     }
 

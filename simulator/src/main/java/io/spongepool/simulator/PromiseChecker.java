@@ -1,10 +1,10 @@
 package io.spongepool.simulator;
 
+import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
-import io.spongepool.core.status.NodeStatus;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.Violation;

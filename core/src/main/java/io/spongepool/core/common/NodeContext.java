@@ -15,6 +15,7 @@ public final class NodeContext {
     public final CoreSettings settings;
     public final Environment environment;
     public final Metrics metrics = new Metrics();
+    public final Problems problems;
     public final Ticker ticker;
     private final Trigger compaction;
 
@@ -22,6 +23,7 @@ public final class NodeContext {
         this.self = self;
         this.settings = settings;
         this.environment = environment;
+        this.problems = new Problems(environment.scheduler());
         this.compaction = new Trigger(environment.scheduler(), compactLog);
         this.ticker =
                 new Ticker(environment.scheduler(), settings.getReportInterval().toNanos());

@@ -10,6 +10,8 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.Problem;
+import io.spongepool.core.status.Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.NavigableMap;
  */
 public final class Reclaimer {
     private static final int MOVE_WINDOW = 64;
+    private static final long DEADLINE_SECONDS = 120;
     private static final long REPEAT_INTERVAL_NANOS = Durations.SECOND;
 
     private final NodeContext context;
@@ -41,6 +44,7 @@ public final class Reclaimer {
         this.store = store;
         this.leases = leases;
         this.progress = new Trigger(context.environment.scheduler(), this::evictExcess);
+        context.problems.addSource(this::listProblems);
     }
 
     public void setLendLimit(long bytes) {
@@ -129,6 +133,16 @@ public final class Reclaimer {
         context.metrics.set(
                 Metric.RECLAIM_ELAPSED_SECONDS,
                 reclaimStartNanos == Durations.NEVER ? 0 : (context.getNanos() - reclaimStartNanos) / Durations.SECOND);
+    }
+
+    private List<Problem> listProblems() {
+        long elapsedSeconds = context.metrics.get(Metric.RECLAIM_ELAPSED_SECONDS);
+        return getState() == HolderState.RECLAIMING && elapsedSeconds > DEADLINE_SECONDS
+                ? List.of(Problem.createCritical(
+                        "Reclaim overdue",
+                        "The reclaim has run for " + elapsedSeconds + " s and has "
+                                + Text.formatMebibytes(getUnreturnedBytes()) + " left; check the disks"))
+                : List.of();
     }
 
     private void changeLending(LogRecord.LendingChanged record) {

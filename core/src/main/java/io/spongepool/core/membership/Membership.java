@@ -6,9 +6,10 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.message.Member;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
-import io.spongepool.core.status.NodeSummary;
+import io.spongepool.core.status.Problem;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class Membership {
     /** A node that has been silent for less than this may only be restarting. */
     public static final long RESTART_NANOS = 35 * Durations.SECOND;
 
+    private static final int MAX_TRACKER_SILENCE_SECONDS = 30;
     private static final long START_UP_NANOS = 10 * Durations.SECOND;
     private static final long START_UP_SAMPLE_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
     private static final long ACTIVE_SAMPLE_INTERVAL_NANOS = Durations.SECOND;
@@ -49,6 +51,7 @@ public final class Membership {
         this.summarySupplier = summarySupplier;
         this.seeds = List.copyOf(context.settings.getSeeds());
         this.seedIndex = context.environment.random().nextInt(Math.max(1, seeds.size()));
+        context.problems.addSource(this::listProblems);
     }
 
     public void setSampleListener(Consumer<List<Member>> listener) {
@@ -109,9 +112,20 @@ public final class Membership {
 
     public void updateGauges() {
         context.metrics.set(Metric.KNOWN_MEMBERS, memberCount);
-        context.metrics.set(
-                Metric.TRACKER_SILENCE_SECONDS,
-                seeds.isEmpty() ? 0 : (context.getRunningNanos() - lastAnswerNanos) / Durations.SECOND);
+        context.metrics.set(Metric.TRACKER_SILENCE_SECONDS, getTrackerSilenceSeconds());
+    }
+
+    private long getTrackerSilenceSeconds() {
+        return seeds.isEmpty() ? 0 : (context.getRunningNanos() - lastAnswerNanos) / Durations.SECOND;
+    }
+
+    private List<Problem> listProblems() {
+        return getTrackerSilenceSeconds() > MAX_TRACKER_SILENCE_SECONDS
+                ? List.of(Problem.createWarning(
+                        "No tracker",
+                        "No tracker has answered for " + getTrackerSilenceSeconds()
+                                + " s; check cluster.seeds and the log"))
+                : List.of();
     }
 
     private void requestSummaries(int index, int remainingAttempts, Callback<List<NodeSummary>> callback) {

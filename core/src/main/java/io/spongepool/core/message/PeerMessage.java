@@ -1,7 +1,6 @@
 package io.spongepool.core.message;
 
 import io.spongepool.core.api.Payload;
-import io.spongepool.core.status.NodeSummary;
 import java.util.List;
 
 /**

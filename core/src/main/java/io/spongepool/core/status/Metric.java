@@ -1,7 +1,11 @@
 package io.spongepool.core.status;
 
-/** The counters, whose names end in {@code _TOTAL}, and the gauges of the state machines. */
+/** The counters, whose names end in {@code _TOTAL}, and the gauges of a node. */
 public enum Metric {
+    BUILD_INFO("Always 1. The labels are the node's release and source commit."),
+    PROBLEMS("Problems of this node, which /health lists."),
+    PLACED_BYTES_TOTAL("Bytes of this node's sessions by the tier of their first placement."),
+    STORED_BYTES("Bytes of this node's sessions by their current tier."),
     APPENDED_BYTES_TOTAL("Bytes acknowledged to local tasks."),
     READ_BYTES_TOTAL("Bytes returned to local tasks."),
     REMOTE_PLACEMENTS_TOTAL("Chunks that this node stored on holders, parity included."),
@@ -36,11 +40,29 @@ public enum Metric {
     RECLAIM_REMAINING_BYTES("Bytes that the current reclaim or drain has yet to release."),
     RECLAIM_ELAPSED_SECONDS("Duration of the current reclaim, or 0."),
     DEGRADED_STRIPES("Stripes with a lost or unreachable member."),
+    UNREADABLE_BYTES("Bytes of this node's sessions whose chunk and parity are both lost or unreachable."),
     HOLDERS("Nodes that hold chunks of this node."),
     UNREACHABLE_HOLDERS("Holders of this node's chunks that do not answer."),
     LEASES("Owners with a lease on this node."),
     KNOWN_MEMBERS("Cluster size in the latest answer of a tracker, this node included."),
-    TRACKER_SILENCE_SECONDS("Time since a tracker last answered.");
+    DOWN_MEMBERS("On a tracker, the members that have stopped reporting and have not been dismissed."),
+    TRACKER_SILENCE_SECONDS("Time since a tracker last answered."),
+    PEER_SENT_BYTES_TOTAL("Frame bytes sent to other nodes, after compression and before TLS."),
+    PEER_RECEIVED_BYTES_TOTAL("Frame bytes received from other nodes."),
+    PEER_SENT_MESSAGES_TOTAL("Messages queued for other nodes."),
+    PEER_RECEIVED_MESSAGES_TOTAL("Messages received from other nodes."),
+    PEER_DROPPED_MESSAGES_TOTAL("Messages dropped at a queue, size or connection limit."),
+    PEER_COMPRESSION_SAVED_BYTES_TOTAL("Bytes that compression removed from sent payloads."),
+    PEER_OPENED_CONNECTIONS_TOTAL("Connections that completed the handshake."),
+    PEER_FAILED_CONNECTIONS_TOTAL("Connections that were refused, broke or timed out."),
+    PEER_REJECTED_CONNECTIONS_TOTAL("Connections closed for a TLS error, a version mismatch or a malformed frame."),
+    PEER_CONNECTIONS("Open connections."),
+    PEER_QUEUED_BYTES("Bytes in the send queues."),
+    PEER_PARTIAL_BYTES("Bytes reserved for partially received frames."),
+    FAILED_DISK_DIRECTORIES("Disk directories that are skipped after an error."),
+    HEAP_USED_BYTES("Java heap in use, garbage included."),
+    HEAP_LIMIT_BYTES("Maximum size of the Java heap."),
+    CREDENTIAL_EXPIRY_TIMESTAMP_SECONDS("Unix time at which the TLS certificate expires. Absent without TLS.");
 
     private final String description;
 

@@ -16,4 +16,9 @@ public record SessionStatus(
         long processId,
         int fileCount,
         TierBytes writtenBytes,
-        TierBytes storedBytes) {}
+        TierBytes storedBytes) {
+    public SessionStatus truncateTaskName() {
+        return new SessionStatus(
+                id, Text.truncateTaskName(taskName), userId, processId, fileCount, writtenBytes, storedBytes);
+    }
+}

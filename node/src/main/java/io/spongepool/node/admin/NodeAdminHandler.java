@@ -1,6 +1,6 @@
 package io.spongepool.node.admin;
 
-import io.spongepool.core.api.AdminService;
+import io.spongepool.core.admin.AdminService;
 import io.spongepool.node.config.Units;
 import io.spongepool.node.local.AdminHandler;
 import io.spongepool.node.memory.PoolLimitController;

@@ -1,10 +1,10 @@
 package io.spongepool.node.admin;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.spongepool.core.api.AdminService;
+import io.spongepool.core.admin.AdminService;
+import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.Callback;
-import io.spongepool.core.status.NodeStatus;
-import io.spongepool.core.status.NodeSummary;
+import io.spongepool.core.message.NodeSummary;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -2,9 +2,9 @@ package io.spongepool.node.admin;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
-import io.spongepool.core.status.NodeSummary;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.TierBytes;
 import java.util.Comparator;

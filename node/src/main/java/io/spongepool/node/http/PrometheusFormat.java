@@ -3,15 +3,16 @@ package io.spongepool.node.http;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricMetadata;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.spongepool.core.status.Metric;
 import io.spongepool.node.admin.MetricSample;
-import io.spongepool.protocol.Tier;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** Writes metrics in the Prometheus text format. */
@@ -22,7 +23,7 @@ final class PrometheusFormat {
 
     static byte[] formatSamples(List<MetricSample> samples) throws IOException {
         List<MetricSnapshot> families =
-                samples.stream().collect(Collectors.groupingBy(MetricSample::name)).values().stream()
+                samples.stream().collect(Collectors.groupingBy(MetricSample::metric)).values().stream()
                         .map(PrometheusFormat::createFamily)
                         .toList();
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -32,18 +33,26 @@ final class PrometheusFormat {
 
     private static MetricSnapshot createFamily(List<MetricSample> samples) {
         MetricSample first = samples.get(0);
-        if (first.isCounter()) {
+        if (first.metric().isCounter()) {
             CounterSnapshot.Builder builder = CounterSnapshot.builder()
                     .name(first.getPrometheusName().replaceFirst("_total$", ""))
-                    .help(first.description());
+                    .help(first.metric().getDescription());
             samples.forEach(sample -> builder.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
                     .labels(createLabels(sample))
                     .value((double) sample.value())
                     .build()));
             return builder.build();
         }
-        GaugeSnapshot.Builder builder =
-                GaugeSnapshot.builder().name(first.getPrometheusName()).help(first.description());
+        if (first.metric() == Metric.BUILD_INFO) {
+            return new InfoSnapshot(
+                    new MetricMetadata(
+                            first.getPrometheusName().replaceFirst("_info$", ""),
+                            first.metric().getDescription()),
+                    List.of(new InfoSnapshot.InfoDataPointSnapshot(createLabels(first))));
+        }
+        GaugeSnapshot.Builder builder = GaugeSnapshot.builder()
+                .name(first.getPrometheusName())
+                .help(first.metric().getDescription());
         samples.forEach(sample -> builder.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
                 .labels(createLabels(sample))
                 .value((double) sample.value())
@@ -52,7 +61,8 @@ final class PrometheusFormat {
     }
 
     private static Labels createLabels(MetricSample sample) {
-        Tier tier = sample.tier();
-        return tier == null ? Labels.EMPTY : Labels.of("tier", tier.name().toLowerCase(Locale.ROOT));
+        Labels.Builder builder = Labels.builder();
+        sample.labels().forEach(builder::label);
+        return builder.build();
     }
 }

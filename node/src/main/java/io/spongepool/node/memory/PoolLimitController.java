@@ -1,6 +1,6 @@
 package io.spongepool.node.memory;
 
-import io.spongepool.core.api.AdminService;
+import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.port.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,13 +64,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         }
         int byteCount = input.readableBytes();
         secondsSinceRead = 0;
-        context.getCounter(PeerMetric.PEER_RECEIVED_BYTES_TOTAL).add(byteCount);
+        context.getCounter(Metric.PEER_RECEIVED_BYTES_TOTAL).add(byteCount);
         decoder.decodeBytes(input);
         throttle.recordRead(byteCount, decoder.getPartialFrameBytes());
         if (peer != null && !receivedMessages.isEmpty()) {
             List<PeerMessage> batch = receivedMessages;
             receivedMessages = new ArrayList<>();
-            context.getCounter(PeerMetric.PEER_RECEIVED_MESSAGES_TOTAL).add(batch.size());
+            context.getCounter(Metric.PEER_RECEIVED_MESSAGES_TOTAL).add(batch.size());
             router.deliverMessages(peer, batch);
         }
     }
@@ -80,7 +81,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         peer = node;
         writer.setVersion(version);
         throttle.releaseReservation();
-        context.getCounter(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL).increment();
+        context.getCounter(Metric.PEER_OPENED_CONNECTIONS_TOTAL).increment();
         router.publishRoute(route, node.address());
         route.scheduleWrite();
     }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
+import io.spongepool.core.status.Metric;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +136,7 @@ final class FrameWriter {
         while (frame != null) {
             int originalBytes = frame.getLength();
             frame = compressor.compressIfProfitable(frame);
-            context.getCounter(PeerMetric.PEER_COMPRESSION_SAVED_BYTES_TOTAL).add(originalBytes - frame.getLength());
+            context.getCounter(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL).add(originalBytes - frame.getLength());
             appendFrame(frame, output);
             frame = unsentPayload == null && output.readableBytes() < MAX_BATCH_BYTES ? pollFrame() : null;
         }
@@ -172,7 +173,7 @@ final class FrameWriter {
     }
 
     private ByteBuf countBytes(ByteBuf output) {
-        context.getCounter(PeerMetric.PEER_SENT_BYTES_TOTAL).add(output.readableBytes());
+        context.getCounter(Metric.PEER_SENT_BYTES_TOTAL).add(output.readableBytes());
         return output;
     }
 

@@ -9,10 +9,14 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.Member;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Build;
 import io.spongepool.core.status.HolderState;
-import io.spongepool.core.status.NodeSummary;
+import io.spongepool.core.status.Problem;
+import io.spongepool.core.status.SessionStatus;
 import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +25,7 @@ import java.util.function.Supplier;
 /** Parses the body of a borrowed frame. Malformed input throws {@link CorruptedFrameException}. */
 final class MessageDecoder {
     private static final int MAX_STRING_BYTES = 4096;
+    private static final int MAX_PROBLEM_COUNT = 1024;
 
     private final Frame frame;
     private final int version;
@@ -122,7 +127,29 @@ final class MessageDecoder {
                 readInt(),
                 readInt(),
                 readString(),
-                readLong());
+                readLong(),
+                version >= 2 && readBoolean() ? readDetails() : null);
+    }
+
+    private NodeSummary.Details readDetails() {
+        return new NodeSummary.Details(
+                new Build(readString(), readString()),
+                readLong(),
+                readList(MAX_PROBLEM_COUNT, () -> new Problem(readBoolean(), readString(), readString())),
+                readSessions());
+    }
+
+    private List<SessionStatus> readSessions() {
+        return readList(
+                PeerMessage.MAX_SEQUENCE_COUNT,
+                () -> new SessionStatus(
+                        new SessionId(readLong(), readLong()),
+                        readString(),
+                        readInt(),
+                        readLong(),
+                        readInt(),
+                        readTierBytes(),
+                        readTierBytes()));
     }
 
     private TierBytes readTierBytes() {
@@ -153,6 +180,10 @@ final class MessageDecoder {
     private String readString() {
         int length = checkRange("String length", requireBytes(Short.BYTES).readUnsignedShort(), MAX_STRING_BYTES);
         return requireBytes(length).readCharSequence(length, UTF_8).toString();
+    }
+
+    private boolean readBoolean() {
+        return requireBytes(1).readBoolean();
     }
 
     private long readLong() {

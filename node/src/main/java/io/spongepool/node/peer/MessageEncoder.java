@@ -4,8 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
-import io.spongepool.core.status.NodeSummary;
+import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.TierBytes;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,8 +14,6 @@ import java.util.function.Consumer;
 /** Appends frame bodies to a borrowed buffer. {@link MessageDecoder} is the inverse. */
 final class MessageEncoder {
     private final ByteBuf output;
-
-    @SuppressWarnings("UnusedVariable")
     private final int version;
 
     /** Omits the fields that protocol {@code version} lacks. */
@@ -114,6 +113,33 @@ final class MessageEncoder {
         output.writeInt(summary.sessionCount()).writeInt(summary.degradedStripeCount());
         writeString(summary.largestTaskName());
         output.writeLong(summary.largestSessionBytes());
+        if (version >= 2) {
+            NodeSummary.Details details = summary.details();
+            output.writeBoolean(details != null);
+            if (details != null) {
+                writeDetails(details);
+            }
+        }
+    }
+
+    private void writeDetails(NodeSummary.Details details) {
+        writeString(details.build().version());
+        writeString(details.build().commit());
+        output.writeLong(details.reclaimRemainingBytes());
+        writeList(details.problems(), problem -> {
+            output.writeBoolean(problem.critical());
+            writeString(problem.title());
+            writeString(problem.message());
+        });
+        writeList(details.largestSessions(), this::writeSession);
+    }
+
+    private void writeSession(SessionStatus session) {
+        output.writeLong(session.id().high()).writeLong(session.id().low());
+        writeString(session.taskName());
+        output.writeInt(session.userId()).writeLong(session.processId()).writeInt(session.fileCount());
+        writeTierBytes(session.writtenBytes());
+        writeTierBytes(session.storedBytes());
     }
 
     private void writeTierBytes(TierBytes bytes) {

@@ -2,6 +2,7 @@ package io.spongepool.node.peer;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.status.Metric;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +16,7 @@ final class PeerContext {
     final RateLimiter sendLimiter;
     final RateLimiter receiveLimiter;
     final ReceiveBudget receiveBudget = new ReceiveBudget();
-    private final Map<PeerMetric, LongAdder> counters = new EnumMap<>(PeerMetric.class);
+    private final Map<Metric, LongAdder> counters = new EnumMap<>(Metric.class);
 
     PeerContext(NodeInfo self, PeerSettings settings, ByteBufAllocator allocator) {
         this.self = self;
@@ -23,12 +24,20 @@ final class PeerContext {
         this.allocator = allocator;
         sendLimiter = new RateLimiter(settings.sendBytesPerSecond());
         receiveLimiter = new RateLimiter(settings.receiveBytesPerSecond());
-        for (PeerMetric metric : PeerMetric.values()) {
-            counters.put(metric, new LongAdder());
+        for (Metric metric : Metric.values()) {
+            if (metric.name().startsWith("PEER_")) {
+                counters.put(metric, new LongAdder());
+            }
         }
     }
 
-    LongAdder getCounter(PeerMetric metric) {
+    Map<Metric, Long> sumCounters() {
+        Map<Metric, Long> values = new EnumMap<>(Metric.class);
+        counters.forEach((metric, counter) -> values.put(metric, counter.sum()));
+        return values;
+    }
+
+    LongAdder getCounter(Metric metric) {
         return Objects.requireNonNull(counters.get(metric));
     }
 }

@@ -10,9 +10,9 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerListener;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.port.Network;
+import io.spongepool.core.status.Metric;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -79,24 +79,21 @@ public final class PeerNetwork implements Network, AutoCloseable {
         }
         Frame frame = Frame.encodeMessage(message);
         if (router.offerFrame(address, frame, connector::dialRoute)) {
-            context.getCounter(PeerMetric.PEER_SENT_MESSAGES_TOTAL).increment();
+            context.getCounter(Metric.PEER_SENT_MESSAGES_TOTAL).increment();
             return;
         }
         frame.release();
-        context.getCounter(PeerMetric.PEER_DROPPED_MESSAGES_TOTAL).increment();
+        context.getCounter(Metric.PEER_DROPPED_MESSAGES_TOTAL).increment();
         if (message instanceof PeerMessage.GetReply reply) {
             // Many owners can fill a holder's queues together; they should not wait for a timeout.
             send(address, new PeerMessage.GetFailure(reply.requestId(), reply.load(), PeerMessage.GetError.BUSY));
         }
     }
 
-    public Map<PeerMetric, Long> getMetrics() {
-        Map<PeerMetric, Long> values = new EnumMap<>(PeerMetric.class);
-        for (PeerMetric metric : PeerMetric.values()) {
-            values.put(metric, context.getCounter(metric).sum());
-        }
-        values.put(PeerMetric.PEER_CONNECTIONS, (long) router.getConnectionCount());
-        values.put(PeerMetric.PEER_PARTIAL_BYTES, context.receiveBudget.getReservedBytes());
+    public Map<Metric, Long> getMetrics() {
+        Map<Metric, Long> values = context.sumCounters();
+        values.put(Metric.PEER_CONNECTIONS, (long) router.getConnectionCount());
+        values.put(Metric.PEER_PARTIAL_BYTES, context.receiveBudget.getReservedBytes());
         return values;
     }
 

@@ -1,6 +1,7 @@
 package io.spongepool.node.peer;
 
 import io.netty.channel.EventLoop;
+import io.spongepool.core.status.Metric;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class Route {
     private volatile @Nullable Attachment attachment;
 
     Route(PeerContext context, String remoteAddress) {
-        this.queue = new SendQueue(context.getCounter(PeerMetric.PEER_QUEUED_BYTES));
+        this.queue = new SendQueue(context.getCounter(Metric.PEER_QUEUED_BYTES));
         this.remoteAddress = remoteAddress;
     }
 

@@ -3,6 +3,7 @@ package io.spongepool.node.peer;
 import io.netty.handler.codec.DecoderException;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,10 +111,7 @@ final class Router {
         }
         removeRoute(route);
         boolean rejected = cause instanceof DecoderException || cause instanceof SSLException;
-        context.getCounter(
-                        rejected
-                                ? PeerMetric.PEER_REJECTED_CONNECTIONS_TOTAL
-                                : PeerMetric.PEER_FAILED_CONNECTIONS_TOTAL)
+        context.getCounter(rejected ? Metric.PEER_REJECTED_CONNECTIONS_TOTAL : Metric.PEER_FAILED_CONNECTIONS_TOTAL)
                 .increment();
         if (loggable) {
             LOG.atLevel(rejected || !(cause instanceof IOException) ? Level.WARN : Level.INFO)

@@ -1,14 +1,12 @@
 package io.spongepool.node.admin;
 
+import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
-import io.spongepool.core.status.NodeStatus;
-import io.spongepool.core.status.NodeSummary;
 import io.spongepool.protocol.TierBytes;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +22,7 @@ public record FixedStatusSource(int nodeCount, String taskName, Map<Metric, Long
     public CompletableFuture<NodeSnapshot> fetchSnapshot() {
         NodeStatus status = new NodeStatus(createSummary(0), metrics, new TierBytes(1, 2, 3, 4), List.of());
         return CompletableFuture.completedFuture(
-                new NodeSnapshot(status, Map.of(), List.of(), Instant.now().plus(Duration.ofDays(365))));
+                new NodeSnapshot(status, Map.of(Metric.CREDENTIAL_EXPIRY_TIMESTAMP_SECONDS, 1L)));
     }
 
     @Override
@@ -47,8 +45,9 @@ public record FixedStatusSource(int nodeCount, String taskName, Map<Metric, Long
                 new TierBytes(0, 1 << 30, 0, 0),
                 new TierBytes(0, 1 << 20, 0, 0),
                 1,
-                0,
+                metrics.getOrDefault(Metric.DEGRADED_STRIPES, 0L).intValue(),
                 taskName,
-                1 << 30);
+                1 << 30,
+                null);
     }
 }

@@ -3,7 +3,7 @@ package io.spongepool.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.spongepool.core.api.AdminService;
+import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.admin.FixedStatusSource;
 import io.spongepool.node.admin.StatusCollector;

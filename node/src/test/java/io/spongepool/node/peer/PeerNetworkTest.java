@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
 import io.spongepool.node.security.CredentialFiles;
 import io.spongepool.node.security.Credentials;
@@ -75,7 +76,7 @@ class PeerNetworkTest {
             assertThat(delivery.sender()).isEqualTo(holder.node);
             assertThat(consumePayload(delivery.message())).isEqualTo(createRandomBytes(length, length));
         }
-        assertThat(holder.getMetric(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL)).isEqualTo(1);
+        assertThat(holder.getMetric(Metric.PEER_OPENED_CONNECTIONS_TOTAL)).isEqualTo(1);
     }
 
     @Test
@@ -111,12 +112,12 @@ class PeerNetworkTest {
             assertDelivery(owner, holder);
             owner.network.checkTimeouts();
             assertDelivery(owner, holder);
-            waitUntil(() -> owner.getMetric(PeerMetric.PEER_CONNECTIONS) <= 1);
+            waitUntil(() -> owner.getMetric(Metric.PEER_CONNECTIONS) <= 1);
         }
-        assertThat(owner.getMetric(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL)).isGreaterThan(1);
+        assertThat(owner.getMetric(Metric.PEER_OPENED_CONNECTIONS_TOTAL)).isGreaterThan(1);
         for (TestPeer peer : List.of(owner, holder)) {
             assertThat(peer.disconnects).isEmpty();
-            assertThat(peer.getMetric(PeerMetric.PEER_FAILED_CONNECTIONS_TOTAL)).isZero();
+            assertThat(peer.getMetric(Metric.PEER_FAILED_CONNECTIONS_TOTAL)).isZero();
         }
     }
 
@@ -133,9 +134,8 @@ class PeerNetworkTest {
             TestPeer member = startPeer(credentials);
             assertRefusal(untrustedPeer, member);
             assertRefusal(member, untrustedPeer);
-            assertThat(member.getMetric(PeerMetric.PEER_OPENED_CONNECTIONS_TOTAL))
-                    .isZero();
-            waitUntil(() -> member.getMetric(PeerMetric.PEER_REJECTED_CONNECTIONS_TOTAL) == 2);
+            assertThat(member.getMetric(Metric.PEER_OPENED_CONNECTIONS_TOTAL)).isZero();
+            waitUntil(() -> member.getMetric(Metric.PEER_REJECTED_CONNECTIONS_TOTAL) == 2);
         }
     }
 
@@ -148,7 +148,7 @@ class PeerNetworkTest {
             socket.connect(member.settings.bindAddress());
             assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(IOException.class);
         }
-        waitUntil(() -> member.getMetric(PeerMetric.PEER_REJECTED_CONNECTIONS_TOTAL) == 1);
+        waitUntil(() -> member.getMetric(Metric.PEER_REJECTED_CONNECTIONS_TOTAL) == 1);
     }
 
     @Test
@@ -177,7 +177,7 @@ class PeerNetworkTest {
         byte[] stream = encodeStream(Frame.encodeMessage(PROBE));
         stream[corruptOffset] = -1;
         connectAndWrite(holder, stream);
-        waitUntil(() -> holder.getMetric(PeerMetric.PEER_REJECTED_CONNECTIONS_TOTAL) == 1);
+        waitUntil(() -> holder.getMetric(Metric.PEER_REJECTED_CONNECTIONS_TOTAL) == 1);
         assertDelivery(owner, holder);
         assertThat(owner.disconnects).isEmpty();
     }
@@ -188,7 +188,7 @@ class PeerNetworkTest {
         Socket stale = connectMockPeer(holder);
         Socket current = connectMockPeer(holder);
         stale.close();
-        waitUntil(() -> holder.getMetric(PeerMetric.PEER_FAILED_CONNECTIONS_TOTAL) == 1);
+        waitUntil(() -> holder.getMetric(Metric.PEER_FAILED_CONNECTIONS_TOTAL) == 1);
         holder.network.send(TestMessages.NODE.address(), createPut(allocator, new byte[1000]));
         assertThat(current.getInputStream().readNBytes(1000)).hasSize(1000);
         assertThat(holder.disconnects).isEmpty();
@@ -203,8 +203,8 @@ class PeerNetworkTest {
             holder.network.send(TestMessages.NODE.address(), createPut(payload.share()));
         }
         payload.release();
-        assertThat(holder.getMetric(PeerMetric.PEER_DROPPED_MESSAGES_TOTAL)).isPositive();
-        assertThat(holder.getMetric(PeerMetric.PEER_QUEUED_BYTES)).isLessThanOrEqualTo(SendQueue.MAX_CONNECTION_BYTES);
+        assertThat(holder.getMetric(Metric.PEER_DROPPED_MESSAGES_TOTAL)).isPositive();
+        assertThat(holder.getMetric(Metric.PEER_QUEUED_BYTES)).isLessThanOrEqualTo(SendQueue.MAX_CONNECTION_BYTES);
         assertThat(holder.takeDisconnect()).isEqualTo(TestMessages.NODE.address());
         waitUntil(() -> !allocator.hasLiveBuffers());
     }
@@ -233,15 +233,15 @@ class PeerNetworkTest {
         for (int index = 0; index < 20; index++) {
             connectAndWrite(holder, prefix);
         }
-        waitUntil(() -> holder.getMetric(PeerMetric.PEER_PARTIAL_BYTES) > 60 << 20);
+        waitUntil(() -> holder.getMetric(Metric.PEER_PARTIAL_BYTES) > 60 << 20);
         waitUntil(() -> {
-            assertThat(holder.getMetric(PeerMetric.PEER_PARTIAL_BYTES)).isLessThanOrEqualTo(ReceiveBudget.LIMIT_BYTES);
+            assertThat(holder.getMetric(Metric.PEER_PARTIAL_BYTES)).isLessThanOrEqualTo(ReceiveBudget.LIMIT_BYTES);
             holder.network.checkTimeouts();
-            return holder.getMetric(PeerMetric.PEER_FAILED_CONNECTIONS_TOTAL) == 20;
+            return holder.getMetric(Metric.PEER_FAILED_CONNECTIONS_TOTAL) == 20;
         });
         startPeer(null).sendTo(holder, createPut(allocator, content));
         assertThat(consumePayload(holder.takeDelivery().message())).isEqualTo(content);
-        waitUntil(() -> holder.getMetric(PeerMetric.PEER_PARTIAL_BYTES) == 0);
+        waitUntil(() -> holder.getMetric(Metric.PEER_PARTIAL_BYTES) == 0);
     }
 
     @Test
@@ -283,7 +283,7 @@ class PeerNetworkTest {
         for (int index = 0; index < 8; index++) {
             assertThat(consumePayload(holder.takeDelivery().message())).isEqualTo(content);
         }
-        assertThat(owner.getMetric(PeerMetric.PEER_COMPRESSION_SAVED_BYTES_TOTAL) > 0)
+        assertThat(owner.getMetric(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL) > 0)
                 .isEqualTo(compressible);
     }
 

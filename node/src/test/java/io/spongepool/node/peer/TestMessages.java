@@ -10,10 +10,14 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.Member;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Build;
 import io.spongepool.core.status.HolderState;
-import io.spongepool.core.status.NodeSummary;
+import io.spongepool.core.status.Problem;
+import io.spongepool.core.status.SessionStatus;
 import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.util.List;
 import java.util.Random;
@@ -22,6 +26,8 @@ import java.util.Random;
 final class TestMessages {
     static final NodeInfo NODE = new NodeInfo("mock-peer", "machine-é", "/rack-1");
     static final Load LOAD = new Load(-1, 2, 3, 4, 5, 6, 7);
+    private static final List<SessionStatus> SESSIONS = List.of(new SessionStatus(
+            new SessionId(1, 2), "任务", 3, 4, 5, new TierBytes(6, 7, 8, 9), new TierBytes(10, 11, 12, 13)));
 
     private TestMessages() {}
 
@@ -37,7 +43,9 @@ final class TestMessages {
                 11,
                 12,
                 "任务",
-                13);
+                13,
+                new NodeSummary.Details(
+                        new Build("1.2", "abc"), 14, List.of(Problem.createCritical("Title", "Message")), SESSIONS));
         return List.of(
                 createPut(allocator, createRandomBytes(3000, 1)),
                 new PeerMessage.PutReply(1, LOAD, PeerMessage.PutResult.BUSY),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerListener;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
 import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.security.Credentials;
@@ -60,7 +61,7 @@ final class TestPeer implements PeerListener, AutoCloseable {
         return disconnects.poll(30, TimeUnit.SECONDS);
     }
 
-    long getMetric(PeerMetric metric) {
+    long getMetric(Metric metric) {
         return network.getMetrics().get(metric);
     }
 

@@ -2,6 +2,7 @@ package io.spongepool.node.peer;
 
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
 import io.spongepool.node.security.CredentialFiles;
 import io.spongepool.node.security.Credentials;
@@ -61,7 +62,7 @@ public final class TransportBenchmark {
                 "%.3f GiB/s each way, %.2f core-s/GiB, %d MiB saved, %d disconnects%n",
                 gibibytes * 1e9 / (System.nanoTime() - startNanos),
                 (getCpuSeconds() - startCpuSeconds) / gibibytes,
-                owner.getMetric(PeerMetric.PEER_COMPRESSION_SAVED_BYTES_TOTAL) >> 20,
+                owner.getMetric(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL) >> 20,
                 owner.disconnects.size());
     }
 

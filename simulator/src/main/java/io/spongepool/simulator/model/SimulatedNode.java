@@ -3,12 +3,12 @@ package io.spongepool.simulator.model;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.core.NodeCore;
+import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.EventLog;
-import io.spongepool.core.status.NodeStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

@@ -2,9 +2,9 @@ package io.spongepool.simulator.model;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.status.Metric;
-import io.spongepool.core.status.NodeStatus;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,5 +1,8 @@
-package io.spongepool.core.status;
+package io.spongepool.core.admin;
 
+import io.spongepool.core.message.NodeSummary;
+import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.TierBytes;
 import java.util.List;
 import java.util.Map;

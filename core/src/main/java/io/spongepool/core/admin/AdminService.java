@@ -1,8 +1,10 @@
-package io.spongepool.core.api;
+package io.spongepool.core.admin;
 
-import io.spongepool.core.status.NodeStatus;
-import io.spongepool.core.status.NodeSummary;
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.message.NodeSummary;
+import io.spongepool.core.status.Problem;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** What operators and the memory monitor ask of a node. Call every method on the core executor. None blocks. */
 public interface AdminService {
@@ -20,6 +22,9 @@ public interface AdminService {
 
     /** Ends the sessions of a stopped YARN container and returns their count. */
     int closeContainerSessions(String containerId);
+
+    /** Adds a source of this node's problems. It is called for every report, so it must only read cached state. */
+    void addProblemSource(Supplier<List<Problem>> source);
 
     NodeStatus getStatus();
 

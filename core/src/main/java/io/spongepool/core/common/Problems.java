@@ -1,0 +1,65 @@
+package io.spongepool.core.common;
+
+import io.spongepool.core.port.Scheduler;
+import io.spongepool.core.status.Problem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Collects the problems of this node from all its parts. */
+public final class Problems {
+    private static final int MAX_COUNT_PER_TITLE = 8;
+    private static final int MAX_EVENT_COUNT = 64;
+    private static final long EVENT_RETENTION_NANOS = 3600 * Durations.SECOND;
+
+    private record Event(Problem problem, long nanos) {}
+
+    private final Scheduler scheduler;
+    private final List<Supplier<List<Problem>>> sources = new ArrayList<>();
+    private final Map<List<String>, Event> events = new LinkedHashMap<>();
+
+    Problems(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Adds a source of current problems. It is called for every report, so it must only read cached state. */
+    public void addSource(Supplier<List<Problem>> source) {
+        sources.add(source);
+    }
+
+    /** Lists {@code problem} for an hour. It replaces an earlier event with the same title and {@code subject}. */
+    public void recordEvent(String subject, Problem problem) {
+        List<String> key = List.of(problem.title(), subject);
+        events.remove(key);
+        events.put(key, new Event(problem, scheduler.getNanos()));
+        if (events.size() > MAX_EVENT_COUNT) {
+            events.remove(events.keySet().iterator().next());
+        }
+    }
+
+    /** Returns the problems, critical ones first, with a bounded count for each title. */
+    public List<Problem> listProblems() {
+        Map<String, List<Problem>> problemsByTitle = Stream.concat(
+                        sources.stream().flatMap(source -> source.get().stream()),
+                        events.values().stream()
+                                .filter(event -> scheduler.getNanos() - event.nanos() < EVENT_RETENTION_NANOS)
+                                .sorted(Comparator.comparingLong(Event::nanos).reversed())
+                                .map(Event::problem))
+                .sorted(Comparator.comparing(Problem::critical).reversed())
+                .collect(Collectors.groupingBy(Problem::title, LinkedHashMap::new, Collectors.toList()));
+        List<Problem> result = new ArrayList<>();
+        problemsByTitle.forEach((title, problems) -> {
+            int omittedCount = problems.size() - MAX_COUNT_PER_TITLE;
+            problems.stream().limit(MAX_COUNT_PER_TITLE).forEach(result::add);
+            if (omittedCount > 0) {
+                result.add(new Problem(problems.get(0).critical(), title, omittedCount + " more of this kind"));
+            }
+        });
+        return result;
+    }
+}

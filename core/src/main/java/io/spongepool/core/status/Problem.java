@@ -1,0 +1,24 @@
+package io.spongepool.core.status;
+
+/**
+ * A condition of one node that an operator should know about.
+ *
+ * @param critical whether data or tasks are at risk now
+ * @param title the same few words for every problem of its kind, by which displays group problems
+ * @param message one sentence with the values and the remedy, without the node's own name
+ */
+public record Problem(boolean critical, String title, String message) {
+    private static final int MAX_MESSAGE_LENGTH = 600;
+
+    public Problem {
+        message = Text.truncateText(message, MAX_MESSAGE_LENGTH);
+    }
+
+    public static Problem createWarning(String title, String message) {
+        return new Problem(false, title, message);
+    }
+
+    public static Problem createCritical(String title, String message) {
+        return new Problem(true, title, message);
+    }
+}

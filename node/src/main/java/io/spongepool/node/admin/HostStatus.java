@@ -1,0 +1,53 @@
+package io.spongepool.node.admin;
+
+import io.spongepool.core.admin.NodeStatus;
+import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.Problem;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metrics and problems of the parts outside the state machines. No method blocks.
+ *
+ * @param credentialExpiry null without TLS
+ */
+public record HostStatus(
+        Supplier<Map<Metric, Long>> peerMetrics,
+        Supplier<List<Path>> failedDirectories,
+        @Nullable Instant credentialExpiry) {
+    private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
+
+    public NodeSnapshot createSnapshot(NodeStatus status) {
+        Map<Metric, Long> metrics = new EnumMap<>(Metric.class);
+        metrics.putAll(peerMetrics.get());
+        metrics.put(
+                Metric.FAILED_DISK_DIRECTORIES, (long) failedDirectories.get().size());
+        Runtime runtime = Runtime.getRuntime();
+        metrics.put(Metric.HEAP_USED_BYTES, runtime.totalMemory() - runtime.freeMemory());
+        metrics.put(Metric.HEAP_LIMIT_BYTES, runtime.maxMemory());
+        if (credentialExpiry != null) {
+            metrics.put(Metric.CREDENTIAL_EXPIRY_TIMESTAMP_SECONDS, credentialExpiry.getEpochSecond());
+        }
+        return new NodeSnapshot(status, metrics);
+    }
+
+    public List<Problem> listProblems() {
+        List<Problem> problems = new ArrayList<>();
+        for (Path directory : failedDirectories.get()) {
+            problems.add(Problem.createWarning("Disk failed", "Disk directory " + directory + " has failed"));
+        }
+        if (credentialExpiry != null && credentialExpiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
+            problems.add(Problem.createWarning(
+                    "Certificate expiring",
+                    "The TLS certificate expires at " + credentialExpiry + "; rotate the credentials"));
+        }
+        return problems;
+    }
+}
