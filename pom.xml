@@ -25,6 +25,7 @@
     <module>pig</module>
     <module>simulator</module>
     <module>bench</module>
+    <module>report</module>
     <module>dist</module>
     <module>system-tests</module>
   </modules>

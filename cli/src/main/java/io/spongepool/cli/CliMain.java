@@ -30,10 +30,11 @@ import picocli.CommandLine.Option;
             CliMain.ClassPathCommand.class,
             CliMain.ArchiveClassesCommand.class,
             CliMain.BenchCommand.class,
+            CliMain.ReportCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class CliMain {
-    // The script runs these five itself. They are declared for the usage text and for errors in their arguments.
+    // The script runs these itself. They are declared for the usage text and for errors in their arguments.
 
     @Command(
             name = "demo",
@@ -42,6 +43,9 @@ public final class CliMain {
 
     @Command(name = "bench", description = "Run a benchmark scenario against local disk.")
     static final class BenchCommand {}
+
+    @Command(name = "report", description = "Summarize the spills in MapReduce job history files and Spark event logs.")
+    static final class ReportCommand {}
 
     @Command(name = "classpath", description = "Print the client's class path.")
     static final class ClassPathCommand {}

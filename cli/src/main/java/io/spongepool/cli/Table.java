@@ -10,27 +10,27 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A text table with aligned columns. */
-final class Table<T> {
+public final class Table<T> {
     private record Column<T>(String heading, boolean rightAligned, Function<T, ?> cell) {}
 
     private final List<Column<T>> columns = new ArrayList<>();
 
-    Table<T> addText(String heading, Function<T, ?> cell) {
+    public Table<T> addText(String heading, Function<T, ?> cell) {
         columns.add(new Column<>(heading, false, cell));
         return this;
     }
 
-    Table<T> addNumber(String heading, Function<T, ?> cell) {
+    public Table<T> addNumber(String heading, Function<T, ?> cell) {
         columns.add(new Column<>(heading, true, cell));
         return this;
     }
 
-    Table<T> addSize(String heading, ToLongFunction<T> bytes) {
+    public Table<T> addSize(String heading, ToLongFunction<T> bytes) {
         return addNumber(heading, row -> Units.formatSize(bytes.applyAsLong(row)));
     }
 
     /** Returns the heading and the first {@code maxRowCount} rows, or an empty string if there are no rows. */
-    String formatRows(List<T> rows, int maxRowCount) {
+    public String formatRows(List<T> rows, int maxRowCount) {
         if (rows.isEmpty()) {
             return "";
         }

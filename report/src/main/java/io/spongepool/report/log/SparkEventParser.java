@@ -1,0 +1,150 @@
+package io.spongepool.report.log;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Parses a Spark event log: one JSON object per line, whose first field is the event type. */
+final class SparkEventParser extends EventParser {
+    private static final String COUNTER_PREFIX = "spongepool.";
+    private static final ObjectMapper JSON =
+            new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    record ApplicationStart(
+            @JsonProperty(value = "App ID", required = true) String id,
+            @JsonProperty("App Attempt ID") @Nullable String attemptId,
+
+            @JsonProperty(value = "App Name", required = true)
+            String name,
+
+            @JsonProperty(value = "User", required = true) String user,
+            @JsonProperty("Timestamp") long millis) {}
+
+    record ApplicationEnd(
+            @JsonProperty("Timestamp") long millis,
+            @JsonProperty("ExitCode") int exitCode) {}
+
+    record TaskEnd(
+            @JsonProperty(value = "Stage ID", required = true)
+            int stageId,
+
+            @JsonProperty(value = "Task End Reason", required = true)
+            EndReason endReason,
+
+            @JsonProperty(value = "Task Info", required = true)
+            TaskInfo info,
+
+            @JsonProperty("Task Metrics") @Nullable TaskMetrics metrics) {}
+
+    record EndReason(
+            @JsonProperty(value = "Reason", required = true) String name) {}
+
+    record TaskInfo(
+            @JsonProperty(value = "Task ID", required = true)
+            long id,
+
+            @JsonProperty(value = "Host", required = true) String host,
+            @JsonProperty("Launch Time") long startMillis,
+
+            @JsonProperty(value = "Finish Time", required = true)
+            long endMillis,
+
+            @JsonProperty(value = "Accumulables", required = true)
+            List<Accumulable> accumulables) {}
+
+    /** {@code update} is the task's own value: a string, or for Spark's internal metrics a number or a list. */
+    record Accumulable(
+            @JsonProperty("Name") @Nullable String name,
+            @JsonProperty("Update") @Nullable Object update) {}
+
+    record TaskMetrics(
+            @JsonProperty(value = "Disk Bytes Spilled", required = true)
+            long spilledBytes,
+
+            @JsonProperty("Input Metrics") @Nullable ReadMetrics input,
+            @JsonProperty("Shuffle Read Metrics") @Nullable ReadMetrics shuffle) {}
+
+    record ReadMetrics(
+            @JsonProperty("Bytes Read") long inputBytes,
+            @JsonProperty("Local Bytes Read") long localBytes,
+            @JsonProperty("Remote Bytes Read") long remoteBytes) {}
+
+    SparkEventParser(Consumer<Task> taskConsumer) {
+        super(taskConsumer);
+    }
+
+    @Override
+    void parseFile(LineInput input) throws IOException {
+        parseLines(input, this::parseEvent);
+    }
+
+    private void parseEvent(LineInput input) throws IOException {
+        try (JsonParser parser = JSON.createParser(input)) {
+            if (parser.nextToken() == null) {
+                return;
+            }
+            if (!"Event".equals(parser.nextFieldName()) || parser.nextToken() != JsonToken.VALUE_STRING) {
+                throw new IOException("expected an object whose first field is \"Event\"");
+            }
+            String type = parser.getText();
+            parser.nextToken();
+            switch (type) {
+                case "SparkListenerTaskEnd" -> handleTaskEnd(JSON.readValue(parser, TaskEnd.class));
+                case "SparkListenerApplicationStart" -> {
+                    ApplicationStart event = JSON.readValue(parser, ApplicationStart.class);
+                    String id = event.attemptId == null ? event.id : event.id + "_" + event.attemptId;
+                    recordStart(
+                            Job.Engine.SPARK, id, String.valueOf(event.name), String.valueOf(event.user), event.millis);
+                }
+                case "SparkListenerApplicationEnd" -> {
+                    ApplicationEnd event = JSON.readValue(parser, ApplicationEnd.class);
+                    recordEnd(event.exitCode == 0 ? Job.Status.FINISHED : Job.Status.FAILED, event.millis);
+                }
+                default -> {}
+            }
+        }
+    }
+
+    private void handleTaskEnd(TaskEnd event) {
+        // Spark repeats a successful task's event with this reason when it loses the task's shuffle output.
+        if (event.endReason.name.equals("Resubmitted")) {
+            return;
+        }
+        Map<String, Long> poolValues = new HashMap<>();
+        for (Accumulable accumulable : event.info.accumulables) {
+            if (accumulable.name != null && accumulable.name.startsWith(COUNTER_PREFIX) && accumulable.update != null) {
+                poolValues.merge(
+                        accumulable.name.substring(COUNTER_PREFIX.length()),
+                        Long.parseLong(accumulable.update.toString()),
+                        Long::sum);
+            }
+        }
+        PoolCounters pool = PoolCounters.fromValues(poolValues);
+        TaskMetrics metrics = Objects.requireNonNullElse(event.metrics, new TaskMetrics(0, null, null));
+        Task.checkCounter("Disk Bytes Spilled", metrics.spilledBytes);
+        // Spark's metric includes bytes in Spongepool, but omits some spills that Spongepool's counter includes.
+        long spilledBytes = Math.max(metrics.spilledBytes, pool == null ? 0 : pool.spilledBytes());
+        recordTask(new Task(
+                "stage " + event.stageId + " TID " + event.info.id,
+                String.valueOf(event.stageId),
+                String.valueOf(event.info.host),
+                event.info.startMillis,
+                event.info.endMillis,
+                event.endReason.name.equals("Success"),
+                sumBytes(metrics.input) + sumBytes(metrics.shuffle),
+                new Spill(spilledBytes, 0, pool)));
+    }
+
+    private static long sumBytes(@Nullable ReadMetrics metrics) {
+        return metrics == null ? 0 : metrics.inputBytes + metrics.localBytes + metrics.remoteBytes;
+    }
+}
