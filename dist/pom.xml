@@ -38,6 +38,11 @@
       <groupId>io.spongepool</groupId>
       <artifactId>spongepool-bench</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-report</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Unpacks the built tarball outside the checkout, checks its class data archive and runs the demo from it.
 set -euo pipefail
+log_directory=$(realpath "$(dirname "$0")/../../report/src/test/logs")
 directory=$(mktemp --directory --tmpdir 'spongepool tarball.XXXXXX')
 trap 'rm -rf "$directory"' EXIT
 tar --extract --file "$(dirname "$0")"/../target/spongepool-*.tar.gz --directory "$directory" --strip-components=1
@@ -13,4 +14,5 @@ chmod u+w lib/node-*.jsa
 truncate --size=5M lib/node-*.jsa
 SPONGEPOOL_JAVA_OPTS=--dry-run bin/spongepool node
 bin/spongepool archive-classes
+bin/spongepool report "$log_directory" --top 1 --html report.html
 timeout 900 bin/spongepool demo

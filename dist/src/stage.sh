@@ -56,7 +56,7 @@ elif ! bin/spongepool archive-classes; then
   echo "stage.sh: nodes of this checkout will start without a class data archive" >&2
 fi
 
-stage_installation dist/target/deb node cli client
-stage_installation "dist/target/spongepool-$version" node cli client demo bench
+stage_installation dist/target/deb node cli client report
+stage_installation "dist/target/spongepool-$version" node cli client report demo bench
 tar --create --file="dist/target/spongepool-$version.tar.gz" --use-compress-program='gzip --fast' \
   --owner=0 --group=0 --sort=name --directory=dist/target "spongepool-$version"
