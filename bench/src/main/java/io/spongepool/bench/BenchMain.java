@@ -4,6 +4,7 @@ import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import io.spongepool.bench.report.Report;
+import io.spongepool.bench.report.ReportTable;
 import io.spongepool.bench.run.BenchRun;
 import io.spongepool.bench.run.EngineJob;
 import io.spongepool.bench.run.RunResult;
@@ -64,6 +65,13 @@ public final class BenchMain implements Callable<Integer> {
     @Nullable
     Path logDirectory;
 
+    @Option(
+            names = "--home",
+            paramLabel = "DIRECTORY",
+            description = "Run the nodes and the client of this built checkout or installation.")
+    @Nullable
+    Path home;
+
     @Option(names = "--merge", description = "Combine the results that several hosts printed.")
     boolean merge;
 
@@ -116,7 +124,7 @@ public final class BenchMain implements Callable<Integer> {
         List<RunResult> results = merge ? readResults() : runScenario();
         Report report = Report.create(results);
         boolean partial = !hostOptions.hosts.isEmpty();
-        (json || partial ? System.err : System.out).println(report.formatTable());
+        (json || partial ? System.err : System.out).println(ReportTable.formatReport(report));
         if (json || partial) {
             System.out.println(JSON.toJson(
                     partial ? new HostResult(hostOptions.index, hostOptions.hosts.size(), results.get(0)) : report));
@@ -159,6 +167,12 @@ public final class BenchMain implements Callable<Integer> {
         if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
             throw new IllegalArgumentException("--dir " + directory + " is not a writable directory");
         }
+        if (home != null) {
+            if (!Files.isExecutable(home.resolve("bin/spongepool"))) {
+                throw new IllegalArgumentException("--home " + home + " has no bin/spongepool");
+            }
+            System.setProperty("spongepool.home", home.toString());
+        }
         List<RunResult> results = new ArrayList<>();
         try (Cleanup cleanup = Cleanup.createRoot()) {
             EngineJob engineJob = new EngineJob(cleanup);
@@ -166,7 +180,7 @@ public final class BenchMain implements Callable<Integer> {
                 for (Store store : scenario.stores()) {
                     System.err.println("Running " + inputs.get(0) + " (" + scenario.variant() + ") on " + store);
                     try (Cleanup scope = cleanup.createScope()) {
-                        Testbed testbed = new Testbed(scenario, share, directory.toAbsolutePath(), scope);
+                        Testbed testbed = new Testbed(scenario, store, share, directory.toAbsolutePath(), scope);
                         if (logDirectory != null && store == Store.SPONGEPOOL) {
                             Path destination = logDirectory.resolve(scenario.variant());
                             scope.defer(() -> SpongepoolDeployment.copyLogs(testbed, destination));

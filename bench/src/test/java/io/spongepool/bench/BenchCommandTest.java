@@ -45,6 +45,7 @@ class BenchCommandTest {
         scenario = Files.writeString(directory.resolve("scenario.properties"), """
                 warm-up = 0s
                 nodes.owners.memory = 0
+                nodes.headroom = 64 MiB
                 nodes.lenders.count = 3
                 nodes.lenders.memory = 64 MiB
                 nodes.disk-size = 2 GiB
@@ -80,7 +81,7 @@ class BenchCommandTest {
         JsonObject report = readReport(startScenario(
                 "--json", "--set=stores=disk", "--set=nodes.disk-rate=64 MiB/s", "--set=tasks.reducer.size=192 MiB"));
 
-        assumeTrue(report.getAsJsonArray("unenforced_limits").isEmpty(), "Needs root and cgroup v1");
+        assumeTrue(isEnforced(report, "disk rate") && isEnforced(report, "worker memory"), "Needs root and cgroup v1");
         // At least 128 MiB do not fit in the page cache, and are written and read at 64 MiB/s.
         assertThat(getSummary(report, "disk").get("spill_seconds").getAsDouble())
                 .isGreaterThan(3);
@@ -146,6 +147,7 @@ class BenchCommandTest {
                 .isStrictlyBetween(
                         0.0, measurements.get("last_task_end_seconds").getAsDouble());
         assertThat(measurements.get("own_task_slowdown").getAsDouble()).isLessThan(1);
+        assumeTrue(isEnforced(report, "disk rate"), "Needs root, FUSE and a C compiler");
         assertThat(measurements.get("disk_job_slowdown.owners").getAsDouble()).isLessThan(1);
     }
 
@@ -258,6 +260,10 @@ class BenchCommandTest {
         } catch (IOException e) {
             return false;
         }
+    }
+
+    private static boolean isEnforced(JsonObject report, String limitName) {
+        return !report.getAsJsonArray("unenforced_limits").toString().contains(limitName);
     }
 
     private static JsonObject getSummary(JsonObject report, String store) {

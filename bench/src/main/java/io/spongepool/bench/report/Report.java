@@ -2,15 +2,12 @@ package io.spongepool.bench.report;
 
 import io.spongepool.bench.run.RunResult;
 import io.spongepool.bench.scenario.Store;
-import io.spongepool.node.config.Units;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +19,23 @@ public record Report(
         long mismatches,
         List<String> unenforcedLimits,
         Map<String, Variant> variants) {
-    private static final int MAX_PRINTED_ERRORS = 10;
-
-    /** Prefixes of the measurements that only faults and other jobs produce. */
-    private static final Pattern TABLE_MEASUREMENTS = Pattern.compile("disk_job_|own_task_|reclaim_|repair_");
+    /** Smaller tasks do not count as the worst, since a few milliseconds decide their ratio. */
+    private static final long MIN_COMPARED_TASK_BYTES = 16 << 20;
 
     /** {@code speedup} compares Spongepool with the fastest other store except the RAM disk, which is the limit. */
-    public record Variant(@Nullable Double speedup, boolean headline, Map<String, RunSummary> stores) {}
+    public record Variant(
+            @Nullable Double speedup,
+            @Nullable Double meanSpeedup,
+            @Nullable TaskComparison worstTask,
+            boolean headline,
+            Map<String, RunSummary> stores) {}
+
+    /** The spill time of one task on the other store and on Spongepool. */
+    public record TaskComparison(String name, long bytes, double baselineSeconds, double spongepoolSeconds) {
+        public double getSpeedup() {
+            return RunSummary.divide(baselineSeconds, spongepoolSeconds);
+        }
+    }
 
     public static Report create(List<RunResult> results) {
         Map<String, Variant> variants = new LinkedHashMap<>();
@@ -54,68 +61,52 @@ public record Report(
                 variants);
     }
 
-    public String formatTable() {
-        StringBuilder table = new StringBuilder(String.format(
-                "%-16s %-11s %9s %9s %9s %11s %11s %8s%n",
-                "variant", "store", "spill s", "MiB/s", "CPU s/GiB", "network/byte", "max call ms", "speedup"));
-        variants.forEach((name, variant) -> variant.stores().forEach((store, run) -> {
-            String ratio = store.equals(Store.SPONGEPOOL.toString()) && variant.speedup() != null
-                    ? String.format(Locale.ROOT, "%.2fx", variant.speedup())
-                    : "";
-            table.append(String.format(
-                    Locale.ROOT,
-                    "%-16s %-11s %9.2f %9.0f %9.2f %12.2f %11.0f %8s%n",
-                    name,
-                    store,
-                    run.spillSeconds(),
-                    run.mebibytesPerSecond(),
-                    run.cpuSecondsPerGibibyte(),
-                    run.networkBytesPerSpilledByte(),
-                    run.callMillis().get("p100"),
-                    ratio));
-            run.measurements().forEach((key, value) -> {
-                if (TABLE_MEASUREMENTS.matcher(key).lookingAt()) {
-                    table.append(String.format(
-                            Locale.ROOT,
-                            "  %s: %s%n",
-                            key,
-                            key.endsWith("_bytes")
-                                    ? Units.formatSize(value.longValue())
-                                    : String.format(Locale.ROOT, "%.3f", value)));
-                }
-            });
-            run.errors().stream()
-                    .limit(MAX_PRINTED_ERRORS)
-                    .forEach(error -> table.append("  error: ").append(error).append('\n'));
-        }));
-        unenforcedLimits.forEach(
-                limit -> table.append("Not enforced: ").append(limit).append('\n'));
-        return table.append(errors)
-                .append(" errors, ")
-                .append(mismatches)
-                .append(" mismatches")
-                .toString();
-    }
-
     private static Variant createVariant(List<RunResult> results) {
         Map<String, RunSummary> stores = new LinkedHashMap<>();
-        List<Double> competitorSeconds = new ArrayList<>();
+        List<RunSummary> competitors = new ArrayList<>();
         groupResults(results, RunResult::store).forEach((store, runs) -> {
             RunSummary summary = RunSummary.summarize(runs);
             stores.put(store.toString(), summary);
             if (store != Store.SPONGEPOOL && store != Store.RAM_DISK) {
-                competitorSeconds.add(summary.spillSeconds());
+                competitors.add(summary);
             }
         });
+        boolean headline = results.get(0).headline();
         RunSummary spongepool = stores.get(Store.SPONGEPOOL.toString());
+        RunSummary baseline = competitors.stream()
+                .min(Comparator.comparingDouble(RunSummary::spillSeconds))
+                .orElse(null);
+        if (spongepool == null || baseline == null || !stores.values().stream().allMatch(RunSummary::isValid)) {
+            return new Variant(null, null, null, headline, stores);
+        }
         return new Variant(
-                spongepool == null
-                                || competitorSeconds.isEmpty()
-                                || !stores.values().stream().allMatch(RunSummary::isValid)
-                        ? null
-                        : RunSummary.divide(Collections.min(competitorSeconds), spongepool.spillSeconds()),
-                results.get(0).headline(),
+                RunSummary.divide(baseline.spillSeconds(), spongepool.spillSeconds()),
+                RunSummary.divide(baseline.meanSpillSeconds(), spongepool.meanSpillSeconds()),
+                findWorstTask(baseline, spongepool),
+                headline,
                 stores);
+    }
+
+    private static @Nullable TaskComparison findWorstTask(RunSummary baseline, RunSummary spongepool) {
+        Map<String, Double> baselineSeconds = averageAttempts(baseline);
+        Map<String, Double> spongepoolSeconds = averageAttempts(spongepool);
+        return spongepool.tasks().stream()
+                .filter(task -> !task.killed() && task.bytes() >= MIN_COMPARED_TASK_BYTES)
+                .filter(task -> baselineSeconds.containsKey(task.name()))
+                .map(task -> new TaskComparison(
+                        task.name(),
+                        task.bytes(),
+                        baselineSeconds.getOrDefault(task.name(), 0.0),
+                        spongepoolSeconds.getOrDefault(task.name(), 0.0)))
+                .min(Comparator.comparingDouble(TaskComparison::getSpeedup))
+                .orElse(null);
+    }
+
+    private static Map<String, Double> averageAttempts(RunSummary summary) {
+        return summary.tasks().stream()
+                .filter(task -> !task.killed())
+                .collect(Collectors.groupingBy(
+                        RunSummary.Task::name, Collectors.averagingDouble(RunSummary.Task::spillSeconds)));
     }
 
     private static <K> Map<K, List<RunResult>> groupResults(List<RunResult> results, Function<RunResult, K> key) {

@@ -17,6 +17,7 @@ import org.HdrHistogram.Histogram;
 /** The results of all hosts for one variant and store. {@code spillSeconds} is the mean of the slowest 1% of tasks. */
 public record RunSummary(
         double spillSeconds,
+        double meanSpillSeconds,
         double mebibytesPerSecond,
         double cpuSecondsPerGibibyte,
         double networkBytesPerSpilledByte,
@@ -87,6 +88,11 @@ public record RunSummary(
                 .orElse(0);
         return new RunSummary(
                 slowestSeconds,
+                tasks.stream()
+                        .filter(task -> !task.killed())
+                        .mapToDouble(TaskResult::spillSeconds)
+                        .average()
+                        .orElse(0),
                 divide(bytes / (1 << 20), activeSeconds),
                 divide(cpuSeconds, bytes / (1 << 30)),
                 divide(networkBytes, bytes),

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 public final class BenchRun {
     static final Path TMPFS = Path.of("/dev/shm");
 
+    /** An idle node samples its memory every 2 s, and raises its pool limit 5 s later. */
+    private static final long POOL_LIMIT_DELAY_MILLIS = 8000;
+
     private final Testbed testbed;
     private final Scenario scenario;
     private final Store store;
     private final EngineJob engineJob;
     private final RunRecorder recorder = new RunRecorder();
-    private final PageCacheLimits pageCacheLimits;
 
     /** The activities that start together; each receives the start time in epoch milliseconds. */
     private final List<Concurrency.Step<Long>> activities = new CopyOnWriteArrayList<>();
@@ -41,20 +43,25 @@ public final class BenchRun {
         this.scenario = testbed.scenario;
         this.store = store;
         this.engineJob = engineJob;
-        this.pageCacheLimits = new PageCacheLimits(testbed, store);
     }
 
     public RunResult run() throws IOException, InterruptedException {
         engineJob.prepareInput(scenario.job());
+        List<ProcessHandle> testbedProcesses =
+                ProcessHandle.current().descendants().toList();
         Deployment deployment = deployStore();
-        List<ProcessHandle> servers = ProcessHandle.current().descendants().toList();
+        List<ProcessHandle> servers = ProcessHandle.current()
+                .descendants()
+                .filter(process -> !testbedProcesses.contains(process))
+                .toList();
         // Memory counts from here, since a store may keep pages from the warm-up for reuse.
         HostUsage usage = new HostUsage(recorder, servers, deployment.listMemoryDirectories());
         if (!servers.isEmpty()) {
             WarmUp.runTasks(testbed, store, deployment, recorder);
         }
-        DiskJobs diskJobs = new DiskJobs(testbed);
-        prepareActivities(deployment);
+        DiskUsage diskUsage = new DiskUsage(testbed);
+        prepareActivities(deployment, diskUsage);
+        applyMemoryLimits();
         waitForOtherHosts();
 
         // The first sample is the zero point of the counters, so it follows the warm-up of all hosts.
@@ -62,11 +69,11 @@ public final class BenchRun {
             monitor.sampleNodes();
         }
         usage.resetCpuTimes();
-        diskJobs.startMeasurement();
+        diskUsage.startMeasurement();
         long initialNetworkBytes = countNetworkBytes();
         runActivities(usage);
         usage.sampleUsage();
-        diskJobs.recordSlowdowns(recorder);
+        diskUsage.recordResults(recorder);
         recorder.totals.put("network_bytes", (double) (countNetworkBytes() - initialNetworkBytes));
         if (monitor != null) {
             monitor.waitForCleanup();
@@ -75,6 +82,13 @@ public final class BenchRun {
         if (reclaimMeter != null) {
             reclaimMeter.recordOwnTaskSlowdowns();
         }
+        for (NodeSpec node : testbed.nodes) {
+            if (testbed.getMemory(node).isPresent()
+                    && testbed.getMemory(node).get().hasOomKill()) {
+                recorder.errors.add("The kernel killed a process on worker " + node.index() + " for lack of memory");
+            }
+        }
+        testbed.endRun();
         return recorder.createResult(testbed, store);
     }
 
@@ -87,7 +101,7 @@ public final class BenchRun {
             case SPONGEPOOL -> new SpongepoolDeployment(testbed);
             case HDFS -> new HdfsDeployment(testbed);
             case VALKEY -> new ValkeyDeployment(testbed);
-            case DISK ->
+            case DISK, DISK_LZ4 ->
                 node -> testbed.getDisks(node).stream().map(Path::toString).toList();
             case RAM_DISK -> {
                 List<String> directories =
@@ -97,7 +111,8 @@ public final class BenchRun {
         };
     }
 
-    private void prepareActivities(Deployment deployment) throws IOException, InterruptedException {
+    private void prepareActivities(Deployment deployment, DiskUsage diskUsage)
+            throws IOException, InterruptedException {
         List<TaskSpec> tasks = scenario.tasks().stream()
                 .filter(task -> testbed.share.isLocal(task.nodeIndex()))
                 .toList();
@@ -105,23 +120,33 @@ public final class BenchRun {
         CountDownLatch faults =
                 new CountDownLatch(store == Store.SPONGEPOOL ? scenario.faults().size() : 0);
         Concurrency.runConcurrently(tasks, task -> {
-            NodeSpec node = scenario.nodes().get(task.nodeIndex());
-            TaskProcess process = new TaskProcess(
-                    task,
-                    pageCacheLimits.getCommandPrefix(node),
-                    store,
-                    deployment.getAddresses(node),
-                    testbed.cleanup);
+            List<String> prefix =
+                    testbed.admitProcess(scenario.nodes().get(task.nodeIndex()), TaskProcess.INITIAL_BYTES);
+            TaskProcess process = new TaskProcess(task, prefix, testbed, store, deployment);
             activities.add(startMillis -> process.run(startMillis, writers, faults, recorder));
         });
         if (scenario.tasks().isEmpty()) {
             prepareEngineJob(deployment);
         }
-        pageCacheLimits.applyLimits();
         if (deployment instanceof SpongepoolDeployment spongepool) {
             monitor = new ClusterMonitor(testbed, spongepool, recorder);
             reclaimMeter = new ReclaimMeter(testbed, spongepool, recorder);
-            prepareFaults(new FaultInjector(testbed, spongepool, monitor, reclaimMeter), writers, faults);
+            prepareFaults(new FaultInjector(testbed, spongepool, monitor, reclaimMeter, diskUsage), writers, faults);
+        }
+    }
+
+    /** Gives each worker exactly its idle memory and headroom, now that all JVMs have started. */
+    private void applyMemoryLimits() throws IOException, InterruptedException {
+        for (NodeSpec node : testbed.nodes) {
+            long jobBytes = scenario.tasks().isEmpty() && scenario.isOwner(node)
+                    ? scenario.job().memoryBytes()
+                    : 0;
+            if (testbed.getMemory(node).isPresent()) {
+                testbed.getMemory(node).get().resetLimit(jobBytes);
+            }
+        }
+        if (monitor != null && !scenario.warmUp().isZero()) {
+            Thread.sleep(POOL_LIMIT_DELAY_MILLIS);
         }
     }
 
@@ -145,7 +170,7 @@ public final class BenchRun {
     private void prepareEngineJob(Deployment deployment) throws IOException {
         NodeSpec node =
                 NodeSpec.selectGroup(testbed.nodes, NodeSpec.OWNER_GROUP).get(0);
-        List<String> prefix = pageCacheLimits.getCommandPrefix(node);
+        List<String> prefix = testbed.admitProcess(node, 0);
         String address = deployment.getAddresses(node).get(0);
         boolean spongepool = store == Store.SPONGEPOOL;
         Map<String, String> environment = Map.of(

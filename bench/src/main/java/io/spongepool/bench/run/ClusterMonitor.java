@@ -42,10 +42,21 @@ final class ClusterMonitor {
     synchronized void sampleNodes() throws IOException {
         long residentBytes = 0;
         for (NodeSpec node : listHealthyNodes()) {
-            latestMetrics.put(node, deployment.getNode(node).getMetrics());
+            try {
+                latestMetrics.put(node, deployment.getNode(node).getMetrics());
+            } catch (IOException e) {
+                recorder.errors.add("Node " + node.index() + " failed without a fault: " + e.getMessage());
+                faultyNodes.add(node);
+                continue;
+            }
             initialMetrics.putIfAbsent(node, requireNonNull(latestMetrics.get(node)));
             peakLentBytes.merge(node, getMetric(node, "LENT_BYTES"), Math::max);
             residentBytes += HostUsage.readStatusBytes(deployment.getNode(node).getProcessId(), "VmRSS");
+        }
+        if (recorder.residentBytes.isEmpty()) {
+            listHealthyNodes()
+                    .forEach(node -> recorder.addToTotal(
+                            "initial_pool_limit_bytes." + node.group(), (double) getMetric(node, "POOL_LIMIT_BYTES")));
         }
         recorder.residentBytes.add(residentBytes);
         peakTotalLentBytes = Math.max(peakTotalLentBytes, sumMetric("LENT_BYTES"));
@@ -110,9 +121,9 @@ final class ClusterMonitor {
         }
         for (NodeSpec node : testbed.nodes) {
             long peakBytes = peakLentBytes.getOrDefault(node, 0L);
-            if (peakBytes > node.memoryBytes()) {
-                recorder.errors.add("Node " + node.index() + " lent " + peakBytes + " bytes, above its cap of "
-                        + node.memoryBytes());
+            if (peakBytes > node.getAvailableBytes()) {
+                recorder.errors.add("Node " + node.index() + " lent " + peakBytes
+                        + " bytes, above its idle memory and headroom of " + node.getAvailableBytes());
             }
             Map<String, Long> counters = new TreeMap<>(latestMetrics.getOrDefault(node, Map.of()));
             // Excludes the warm-up, unless a restart has reset the counter.

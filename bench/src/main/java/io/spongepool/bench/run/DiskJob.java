@@ -1,34 +1,37 @@
 package io.spongepool.bench.run;
 
+import io.spongepool.bench.scenario.DiskSpec;
 import io.spongepool.bench.testbed.Cleanup;
+import io.spongepool.bench.testbed.DiskCounters;
+import io.spongepool.bench.testbed.EmulatedDisk;
 import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Another job on a node's disk: direct reads of 1 MiB, one at a time from each of its readers. */
+/** Another job that wants all of a disk's time: direct reads of 1 MiB, one at a time from each of its readers. */
 final class DiskJob {
     private static final int BLOCK_BYTES = 1 << 20;
-    private static final int BLOCK_COUNT = 64;
-    private static final long BURST_MILLIS = 1000;
-    private static final long SOLO_MILLIS = 3000;
+    private static final int BLOCK_COUNT = 32;
 
+    private final EmulatedDisk disk;
+    private final Path file;
+    private final int readerCount;
     private final AtomicLong readBytes = new AtomicLong();
-    private final double soloRate;
-    private long startNanos;
 
-    /** Starts the job and measures its rate on the idle disk. */
-    DiskJob(Path disk, int readerCount, Cleanup cleanup) throws IOException, InterruptedException {
-        Path file = disk.resolve("other-job");
+    /** Writes the job's file, in no disk time. */
+    DiskJob(EmulatedDisk disk, int readerCount) throws IOException {
+        this.disk = disk;
+        this.file = disk.getDirectory().resolve("other-job");
+        this.readerCount = readerCount;
+        disk.scaleServiceTime(0);
         Commands.runCommand(
-                "dd",
-                "if=/dev/urandom",
-                "oflag=direct",
-                "iflag=fullblock",
-                "bs=" + BLOCK_BYTES,
-                "count=" + BLOCK_COUNT,
-                "of=" + file);
+                "dd", "if=/dev/zero", "oflag=direct", "bs=" + BLOCK_BYTES * BLOCK_COUNT, "count=1", "of=" + file);
+        disk.scaleServiceTime(1);
+    }
+
+    void startReaders(Cleanup cleanup) throws IOException {
         for (int index = 0; index < readerCount; index++) {
             Process process = cleanup.startProcess(new ProcessBuilder(
                     "sh",
@@ -39,25 +42,15 @@ final class DiskJob {
             counter.setDaemon(true);
             counter.start();
         }
-        // The throttle lets an initial burst pass.
-        Thread.sleep(BURST_MILLIS);
-        startMeasurement();
-        Thread.sleep(SOLO_MILLIS);
-        soloRate = getRate();
     }
 
-    void startMeasurement() {
-        readBytes.set(0);
-        startNanos = System.nanoTime();
-    }
-
-    /** Returns the fraction of its rate on the idle disk that the job has lost since the measurement started. */
-    double getSlowdown() {
-        return 1 - getRate() / soloRate;
-    }
-
-    private double getRate() {
-        return (double) readBytes.get() / (System.nanoTime() - startNanos);
+    /** Returns the requests and the disk time that the bytes read so far would have taken on an idle disk. */
+    DiskCounters estimateSoloCounters() {
+        DiskSpec spec = disk.getSpec();
+        long bytes = readBytes.get();
+        long seekCount = bytes / BLOCK_BYTES / (readerCount == 1 ? BLOCK_COUNT : 1);
+        long transferNanos = (long) (1e9 * (double) bytes / (double) spec.bytesPerSecond());
+        return new DiskCounters(bytes, 0, seekCount, transferNanos + seekCount * spec.seekNanos(), 0);
     }
 
     private void countOutput(InputStream output) {

@@ -3,6 +3,7 @@ package io.spongepool.bench.run;
 import io.spongepool.bench.scenario.FaultSpec;
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.testbed.Concurrency;
+import io.spongepool.bench.testbed.EmulatedDisk;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.bench.testbed.VirtualNetwork;
 import io.spongepool.node.cluster.LocalNode;
@@ -10,8 +11,12 @@ import java.io.IOException;
 
 /** Applies a scenario's faults to running nodes. */
 record FaultInjector(
-        Testbed testbed, SpongepoolDeployment deployment, ClusterMonitor monitor, ReclaimMeter reclaimMeter) {
-    private static final int SLOW_LINK_DIVISOR = 20;
+        Testbed testbed,
+        SpongepoolDeployment deployment,
+        ClusterMonitor monitor,
+        ReclaimMeter reclaimMeter,
+        DiskUsage diskUsage) {
+    private static final int SLOWDOWN_FACTOR = 20;
 
     /** Applies {@code fault} now, and returns when it is undone or, for a reclaim, complete. */
     void injectFault(FaultSpec fault) throws IOException, InterruptedException {
@@ -20,6 +25,9 @@ record FaultInjector(
                 .limit(fault.count())
                 .filter(node -> testbed.share.isLocal(node.index()))
                 .count();
+        if (fault.startsDiskJobs()) {
+            diskUsage.startJobs();
+        }
         Concurrency.runConcurrently(monitor.selectTargets(fault, localCount, unavailable), node -> {
             setFault(fault.action(), node, true);
             if (fault.waitsForRepair()) {
@@ -55,6 +63,11 @@ record FaultInjector(
                 }
             }
             case PARTITION, SLOW -> setNetworkFault(action, spec, active);
+            case SLOW_DISK -> {
+                for (EmulatedDisk disk : testbed.getEmulatedDisks(spec)) {
+                    disk.scaleServiceTime(active ? SLOWDOWN_FACTOR : 1);
+                }
+            }
             case RECLAIM, DRAIN -> {
                 if (active) {
                     reclaimMeter.runReclaim(spec, action);
@@ -72,7 +85,7 @@ record FaultInjector(
         } else if (action == FaultSpec.Action.PARTITION) {
             network.setConnected(node, !active);
         } else {
-            network.setLinkRate(node, node.linkRate() / (active ? SLOW_LINK_DIVISOR : 1));
+            network.setLinkRate(node, node.linkRate() / (active ? SLOWDOWN_FACTOR : 1));
         }
     }
 }

@@ -45,13 +45,12 @@ final class HostUsage {
         recorder.recordMaximum("memory_growth_bytes", (double) (measureMemoryBytes() - initialMemoryBytes));
         serverCpuTimes.replaceAll((server, previous) -> {
             Duration current = server.info().totalCpuDuration().orElse(previous);
-            recorder.totals.merge("server_cpu_seconds", current.minus(previous).toMillis() / 1e3, Double::sum);
+            recorder.addToTotal("server_cpu_seconds", current.minus(previous).toMillis() / 1e3);
             return current;
         });
     }
 
     private long measureMemoryBytes() throws IOException {
-
         return serverCpuTimes.keySet().stream()
                         .mapToLong(server -> readStatusBytes(server.pid(), "RssAnon"))
                         .sum()

@@ -1,9 +1,10 @@
 package io.spongepool.bench.run;
 
 import com.google.gson.Gson;
+import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.task.OwnTaskMain;
 import io.spongepool.bench.task.OwnTaskMain.Progress;
-import io.spongepool.bench.testbed.Cleanup;
+import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
 
 /** The coordinator's side of a lender's own task, whose life is divided into phases outside and during reclaims. */
 final class OwnTask {
+    private static final long JVM_BYTES = 64 << 20;
+
     private final Process process;
 
     /** Odd indexes are reclaims. */
@@ -22,9 +25,10 @@ final class OwnTask {
     private Progress phaseStart;
 
     /** Starts the task and waits until its working set is resident. */
-    OwnTask(long workingSetBytes, List<String> commandPrefix, Cleanup cleanup) throws IOException {
+    OwnTask(NodeSpec node, Testbed testbed) throws IOException {
+        long workingSetBytes = node.ownTaskBytes();
         String heapSize = ((workingSetBytes >> 20) + 32) + "m";
-        List<String> command = new ArrayList<>(commandPrefix);
+        List<String> command = new ArrayList<>(testbed.admitProcess(node, workingSetBytes + JVM_BYTES));
         command.addAll(Commands.createJavaCommand(
                 OwnTaskMain.class,
                 "-Xms" + heapSize,
@@ -34,7 +38,8 @@ final class OwnTask {
                 "-XX:+UseSerialGC",
                 "-XX:-UsePerfData"));
         command.add(String.valueOf(workingSetBytes));
-        process = cleanup.startProcess(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
+        process = testbed.cleanup.startProcess(
+                new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
         phaseStart = fetchProgress();
     }
 

@@ -31,8 +31,7 @@ final class ReclaimMeter {
         this.recorder = recorder;
         Concurrency.runConcurrently(
                 testbed.nodes.stream().filter(node -> node.ownTaskBytes() > 0).toList(), node -> {
-                    ownTasks.put(
-                            node, new OwnTask(node.ownTaskBytes(), deployment.getCgroupPrefix(node), testbed.cleanup));
+                    ownTasks.put(node, new OwnTask(node, testbed));
                     Thread.sleep(MIN_REFERENCE_MILLIS);
                 });
     }

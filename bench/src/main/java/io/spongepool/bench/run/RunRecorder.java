@@ -24,6 +24,10 @@ final class RunRecorder {
         measurements.merge(name, value, Math::max);
     }
 
+    void addToTotal(String name, double value) {
+        totals.merge(name, value, Double::sum);
+    }
+
     void recordMean(String name, DoubleStream values) {
         values.average().ifPresent(mean -> recordMaximum(name, mean));
     }

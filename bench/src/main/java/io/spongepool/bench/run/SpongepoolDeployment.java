@@ -5,9 +5,10 @@ import io.spongepool.bench.testbed.HostShare;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.bench.testbed.VirtualNetwork;
 import io.spongepool.node.cluster.ClusterBuilder;
+import io.spongepool.node.cluster.Launcher;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
-import io.spongepool.node.cluster.os.MemoryCgroup;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,24 +23,23 @@ import java.util.stream.Collectors;
 public final class SpongepoolDeployment implements Deployment {
     private static final int SEED_COUNT = 3;
 
-    /** For the JVMs of a node and its own task, and for the kernel's buffers. */
-    private static final long MACHINE_OVERHEAD_BYTES = 1L << 30;
+    /** A node's JVM after its start. */
+    private static final long NODE_PROCESS_BYTES = 64 << 20;
 
     private final LocalCluster cluster;
-    private final Map<NodeSpec, MemoryCgroup> machineCgroups = new HashMap<>();
+    private final String clientClassPath;
     private final Testbed testbed;
 
     SpongepoolDeployment(Testbed testbed) throws IOException {
         this.testbed = testbed;
+        this.clientClassPath = Commands.runProcess(Launcher.configureEnvironment(
+                new ProcessBuilder(Launcher.getScript().toString(), "classpath")));
         ClusterBuilder builder =
                 LocalCluster.builder(testbed.directory.resolve("cluster")).nodeCount(testbed.nodes.size());
         for (NodeSpec node : testbed.nodes) {
             int index = testbed.nodes.indexOf(node);
             createSettings(testbed, node).forEach((key, value) -> builder.setting(index, key, value));
-            if (node.ownTaskBytes() > 0) {
-                createMachineCgroup(node);
-            }
-            List<String> prefix = new ArrayList<>(getCgroupPrefix(node));
+            List<String> prefix = new ArrayList<>(testbed.admitProcess(node, NODE_PROCESS_BYTES));
             testbed.getNetwork().ifPresent(network -> {
                 prefix.addAll(network.getCommandPrefix(node));
                 builder.setting(index, "node.host", VirtualNetwork.getAddress(node));
@@ -61,12 +61,6 @@ public final class SpongepoolDeployment implements Deployment {
         }
     }
 
-    /** Returns a command that executes its arguments in the cgroup of {@code node}. */
-    List<String> getCgroupPrefix(NodeSpec node) {
-        MemoryCgroup group = machineCgroups.get(node);
-        return group == null ? List.of() : group.getCommandPrefix();
-    }
-
     LocalNode getNode(NodeSpec node) {
         return cluster.getNode(testbed.nodes.indexOf(node));
     }
@@ -76,30 +70,29 @@ public final class SpongepoolDeployment implements Deployment {
         return List.of(getNode(node).getSocket().toString());
     }
 
+    /** The client comes from the same checkout as the nodes. */
+    @Override
+    public String extendClassPath(String classPath) {
+        return clientClassPath + ":" + classPath;
+    }
+
     @Override
     public List<Path> listMemoryDirectories() {
         return cluster.getNodes().stream().map(LocalNode::getMemoryDirectory).toList();
     }
 
-    private void createMachineCgroup(NodeSpec node) throws IOException {
-        MemoryCgroup group = testbed.createMemoryCgroup("memory of a lender with its own task")
-                .orElse(null);
-        if (group != null) {
-            // The pool leaves an eighth of its cgroup as headroom.
-            group.limitGrowth((testbed.scenario.settings().resolveMemoryBytes(node)
-                            + node.ownTaskBytes()
-                            + MACHINE_OVERHEAD_BYTES)
-                    * 8
-                    / 7);
-            machineCgroups.put(node, group);
-        }
-    }
-
     private static Map<String, String> createSettings(Testbed testbed, NodeSpec node) {
         Map<String, String> settings = new HashMap<>();
         settings.put("rack.id", "rack-" + node.rack());
-        settings.put("memory.size", String.valueOf(node.memoryBytes()));
-        settings.put("disk.size", String.valueOf(node.diskBytes() * node.diskCount()));
+        // A job's memory is admitted to the cgroup before the job uses it, and must not count as idle until then.
+        boolean followsCgroup = testbed.getMemory(node).isPresent()
+                && !(testbed.scenario.tasks().isEmpty() && testbed.scenario.isOwner(node));
+        settings.put("memory.size", followsCgroup ? "auto" : String.valueOf(node.memoryBytes()));
+        if (testbed.getMemory(node).isPresent()) {
+            // The default is an eighth of a worker's memory, of which the cgroup holds only the unused part.
+            settings.put("memory.headroom", String.valueOf(node.headroomBytes()));
+        }
+        settings.put("disk.size", String.valueOf(node.disk().sizeBytes() * node.diskCount()));
         settings.put(
                 "disk.directories",
                 testbed.getDisks(node).stream()

@@ -1,11 +1,13 @@
 package io.spongepool.bench.run;
 
 import com.google.gson.Gson;
+import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.scenario.Store;
 import io.spongepool.bench.scenario.TaskSpec;
 import io.spongepool.bench.task.TaskMain;
 import io.spongepool.bench.task.TaskResult;
 import io.spongepool.bench.testbed.Cleanup;
+import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskProcess {
     private static final Gson JSON = new Gson();
 
+    /** The heap and the rest of a JVM that is ready. */
+    static final long INITIAL_BYTES = 232 << 20;
+
     private final TaskSpec task;
     private final ProcessBuilder builder;
     private final Cleanup cleanup;
@@ -25,8 +30,9 @@ final class TaskProcess {
     private boolean written;
 
     /** Starts the JVM and waits until it is ready. */
-    TaskProcess(TaskSpec task, List<String> commandPrefix, Store store, List<String> addresses, Cleanup cleanup)
+    TaskProcess(TaskSpec task, List<String> commandPrefix, Testbed testbed, Store store, Deployment deployment)
             throws IOException {
+        NodeSpec node = testbed.scenario.nodes().get(task.nodeIndex());
         List<String> command = new ArrayList<>(commandPrefix);
         // The heap is touched in advance, so that it does not take from the baseline's page cache later.
         command.addAll(Commands.createJavaCommand(
@@ -37,11 +43,13 @@ final class TaskProcess {
                 "-XX:+UseTransparentHugePages",
                 "-XX:+UseSerialGC",
                 "-XX:-UsePerfData"));
+        int classPathIndex = command.indexOf("-cp") + 1;
+        command.set(classPathIndex, deployment.extendClassPath(command.get(classPathIndex)));
         command.addAll(List.of(JSON.toJson(task), store.name()));
-        command.addAll(addresses);
+        command.addAll(deployment.getAddresses(node));
         this.task = task;
         this.builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-        this.cleanup = cleanup;
+        this.cleanup = testbed.cleanup;
         this.process = startProcess();
     }
 
@@ -59,6 +67,10 @@ final class TaskProcess {
         }
     }
 
+    void stop() throws InterruptedException {
+        process.destroyForcibly().waitFor();
+    }
+
     /** Returns whether the process ended with a planned kill. */
     private boolean runAttempts(long endMillis, CountDownLatch writers, CountDownLatch faults, RunRecorder recorder)
             throws IOException, InterruptedException {
@@ -69,6 +81,8 @@ final class TaskProcess {
                 markWritten(writers);
             } else if (line.equals(TaskMain.FAULT_QUERY)) {
                 sendLine(String.valueOf(faults.getCount() > 0));
+            } else if (line.equals(TaskMain.FINISHED)) {
+                return false;
             } else if (line.startsWith("{")) {
                 TaskResult result = JSON.fromJson(line, TaskResult.class);
                 recorder.tasks.add(result);

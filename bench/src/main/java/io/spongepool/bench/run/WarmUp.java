@@ -1,6 +1,5 @@
 package io.spongepool.bench.run;
 
-import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.scenario.Scenario;
 import io.spongepool.bench.scenario.Store;
 import io.spongepool.bench.scenario.TaskSpec;
@@ -12,8 +11,8 @@ import java.util.concurrent.CountDownLatch;
 
 /** Untimed tasks that compile the servers' code. Only their errors and mismatches are recorded. */
 final class WarmUp {
-    /** Lets the compile queues drain. */
-    private static final long COMPILATION_WAIT_MILLIS = 3000;
+    /** Lets the compile queues drain, and the nodes return freed memory, which would count as their JVMs' size. */
+    private static final long IDLE_MILLIS = 9000;
 
     private WarmUp() {}
 
@@ -25,23 +24,21 @@ final class WarmUp {
         }
         System.err.println("  Warming up for " + scenario.warmUp().toSeconds() + " s");
         RunRecorder warmUpRecorder = new RunRecorder();
+        TaskSpec.Content content =
+                scenario.tasks().stream().map(TaskSpec::content).findFirst().orElse(TaskSpec.Content.RANDOM);
         CountDownLatch openLatch = new CountDownLatch(0);
         Concurrency.runConcurrently(
-                testbed.nodes.stream().filter(node -> isOwner(scenario, node)).toList(), node -> {
+                testbed.nodes.stream().filter(scenario::isOwner).toList(), node -> {
                     TaskSpec task = TaskSpec.createWarmUp(
-                            node.index(), scenario.settings().resolveMemoryBytes(node), scenario.warmUp());
-                    new TaskProcess(task, List.of(), store, deployment.getAddresses(node), testbed.cleanup)
-                            .run(System.currentTimeMillis(), openLatch, openLatch, warmUpRecorder);
+                            node.index(), content, scenario.settings().resolveMemoryBytes(node), scenario.warmUp());
+                    TaskProcess process = new TaskProcess(task, List.of(), testbed, store, deployment);
+                    process.run(System.currentTimeMillis(), openLatch, openLatch, warmUpRecorder);
+                    process.stop();
                 });
         recorder.errors.addAll(warmUpRecorder.errors);
         warmUpRecorder.tasks.stream()
                 .filter(task -> task.mismatches() > 0 || !task.error().isEmpty())
                 .forEach(recorder.tasks::add);
-        Thread.sleep(COMPILATION_WAIT_MILLIS);
-    }
-
-    private static boolean isOwner(Scenario scenario, NodeSpec node) {
-        return node.group().equals(NodeSpec.OWNER_GROUP)
-                || scenario.tasks().stream().anyMatch(task -> task.nodeIndex() == node.index());
+        Thread.sleep(IDLE_MILLIS);
     }
 }

@@ -3,6 +3,7 @@ package io.spongepool.bench.scenario;
 import io.spongepool.node.config.Units;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * A timed fault.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param durationMillis when the fault is undone, or 0 for never
  * @param minLentBytes what each affected node must lend at that time for the run to be valid
  * @param waitsForRepair whether the fault lasts at least until the stripes that it degraded are repaired
+ * @param startsDiskJobs whether the other jobs on the disks start only with this fault
  */
 public record FaultSpec(
         Action action,
@@ -20,7 +22,8 @@ public record FaultSpec(
         int count,
         long durationMillis,
         long minLentBytes,
-        boolean waitsForRepair) {
+        boolean waitsForRepair,
+        boolean startsDiskJobs) {
     public static final long AFTER_WRITES = -1;
 
     /** What happens to the node. */
@@ -29,8 +32,14 @@ public record FaultSpec(
         PAUSE,
         PARTITION,
         SLOW,
+        SLOW_DISK,
         RECLAIM,
-        DRAIN
+        DRAIN;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
     }
 
     static List<FaultSpec> parseAll(ScenarioProperties properties, List<NodeSpec> nodes) {
@@ -56,7 +65,8 @@ public record FaultSpec(
                             .parseValue(prefix + "duration", "0s", Units::parseDuration)
                             .toMillis(),
                     properties.parseValue(prefix + "min-lent", "0", Units::parseSize),
-                    properties.getFlag(prefix + "wait-for-repair", false)));
+                    properties.getFlag(prefix + "wait-for-repair", false),
+                    properties.getFlag(prefix + "start-disk-jobs", false)));
         }
         return faults;
     }

@@ -5,17 +5,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** One machine. A rate of 0 means no limit; {@code diskJobReaderCount} readers of another job use its first disk. */
+/**
+ * One worker.
+ *
+ * @param memoryBytes its idle memory beyond the headroom
+ * @param linkRate bytes per second, or 0 for no limit
+ * @param diskJobReaderCount the readers of another job on its first disk
+ */
 public record NodeSpec(
         int index,
         String group,
         int rack,
         long memoryBytes,
+        long headroomBytes,
         long ownTaskBytes,
         long linkRate,
         int diskCount,
-        long diskRate,
-        long diskBytes,
+        DiskSpec disk,
         int diskJobReaderCount) {
     /** The default group of tasks, and the group on which an engine job runs. */
     public static final String OWNER_GROUP = "owners";
@@ -24,6 +30,13 @@ public record NodeSpec(
     public static final String LENDER_GROUP = "lenders";
 
     private static final long MAX_OWN_TASK_BYTES = 8L << 30;
+    private static final long MIN_AVAILABLE_BYTES = 16 << 20;
+    private static final long AUTOMATIC_READ_AHEAD = -1;
+
+    /** Returns the memory that no process uses: the page cache of local files, or Spongepool's pool and headroom. */
+    public long getAvailableBytes() {
+        return memoryBytes + headroomBytes;
+    }
 
     static List<NodeSpec> parseAll(ScenarioProperties properties) {
         int rackCount = properties.getCount("rack.count", 1, 1, 250);
@@ -35,21 +48,44 @@ public record NodeSpec(
             Distribution link = parseInherited(properties, prefix, "link-rate", "0", Units::parseRate);
             Distribution diskRate = parseInherited(properties, prefix, "disk-rate", "0", Units::parseRate);
             Distribution diskSize = parseInherited(properties, prefix, "disk-size", "32 GiB", Units::parseSize);
+            Distribution headroom = parseInherited(properties, prefix, "headroom", "8 GiB", Units::parseSize);
+            Distribution seek = parseInherited(
+                    properties,
+                    prefix,
+                    "seek-time",
+                    "8ms",
+                    text -> Units.parseDuration(text).toNanos());
+            Distribution readAhead = parseInherited(
+                    properties,
+                    prefix,
+                    "read-ahead",
+                    "auto",
+                    text -> text.equals("auto") ? AUTOMATIC_READ_AHEAD : Units.parseSize(text));
             int diskCount = properties.getCount(prefix + "disks", properties.getCount("nodes.disks", 1, 1, 64), 1, 64);
             boolean diskJob = properties.getFlag(prefix + "disk-job", false);
             int readerCount = properties.getCount(prefix + "disk-job-readers", 1, 1, 64);
             long ownTaskBytes = properties.getSize(prefix + "own-task", "0", MAX_OWN_TASK_BYTES);
             for (int index = 0; index < count; index++) {
+                DiskSpec disk = new DiskSpec(
+                        diskSize.getValue(index, count),
+                        diskRate.getValue(index, count),
+                        seek.getValue(index, count),
+                        readAhead.getValue(index, count));
+                long availableBytes = memory.getValue(index, count) + headroom.getValue(index, count);
+                if (availableBytes < MIN_AVAILABLE_BYTES) {
+                    throw new IllegalArgumentException(prefix + "memory and " + prefix
+                            + "headroom must add up to at least " + Units.formatSize(MIN_AVAILABLE_BYTES));
+                }
                 nodes.add(new NodeSpec(
                         nodes.size(),
                         group,
                         nodes.size() % rackCount,
                         memory.getValue(index, count),
+                        headroom.getValue(index, count),
                         ownTaskBytes,
                         link.getValue(index, count),
                         diskCount,
-                        diskRate.getValue(index, count),
-                        diskSize.getValue(index, count),
+                        disk.readAheadBytes() == AUTOMATIC_READ_AHEAD ? disk.chooseReadAhead(availableBytes) : disk,
                         diskJob ? readerCount : 0));
             }
         }

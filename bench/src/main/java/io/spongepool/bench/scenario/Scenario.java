@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param stores what the tasks or the job spill to, one run each
  * @param minLentBytes lent memory that the cluster must reach for the run to be valid
  * @param warmUp how long servers run other tasks first, as daemons that have been up for days would have
+ * @param writebackDelay how long a file stays dirty before it is written back
  */
 public record Scenario(
         String variant,
@@ -27,9 +28,21 @@ public record Scenario(
         List<FaultSpec> faults,
         long minLentBytes,
         Duration warmUp,
+        Duration writebackDelay,
         Job job) {
     /** Shell commands for a real engine's job, which replaces the tasks unless {@code command} is empty. */
     public record Job(String prepareCommand, String command, long memoryBytes) {}
+
+    /** Returns whether tasks or the job can run on {@code node}. */
+    public boolean isOwner(NodeSpec node) {
+        return node.group().equals(NodeSpec.OWNER_GROUP)
+                || tasks.stream().anyMatch(task -> task.nodeIndex() == node.index());
+    }
+
+    /** Returns whether the other jobs on the disks start with a fault, and not before the tasks. */
+    public boolean delaysDiskJobs() {
+        return faults.stream().anyMatch(FaultSpec::startsDiskJobs);
+    }
 
     /** Returns the variants in {@code variantNames}, or all if it is empty. */
     public static List<Scenario> loadVariants(
@@ -67,6 +80,7 @@ public record Scenario(
                 FaultSpec.parseAll(properties, nodes),
                 properties.parseValue("min-lent", "0", Units::parseSize),
                 properties.parseValue("warm-up", "15s", Units::parseDuration),
+                properties.parseValue("writeback-delay", "30s", Units::parseDuration),
                 new Job(
                         properties.getText("job.prepare", ""),
                         properties.getText("job.command", ""),

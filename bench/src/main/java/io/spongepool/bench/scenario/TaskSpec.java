@@ -10,6 +10,7 @@ public record TaskSpec(
         String name,
         int nodeIndex,
         Pattern pattern,
+        Content content,
         long sizeBytes,
         Distribution runBytes,
         Distribution appendBytes,
@@ -37,13 +38,21 @@ public record TaskSpec(
         FILES
     }
 
+    /** The bytes that a task spills. */
+    public enum Content {
+        RANDOM,
+        /** Rows that LZ4 halves. */
+        TEXT
+    }
+
     /** Returns a task that repeats a small spill, so that it compiles the servers' code but touches little memory. */
-    public static TaskSpec createWarmUp(int nodeIndex, long sizeBytes, Duration duration) {
+    public static TaskSpec createWarmUp(int nodeIndex, Content content, long sizeBytes, Duration duration) {
         Distribution callBytes = Distribution.parsePositiveSize("64 KiB");
         return new TaskSpec(
                 "warm-up-" + nodeIndex,
                 nodeIndex,
                 Pattern.MERGE,
+                content,
                 sizeBytes,
                 new Distribution(sizeBytes / 8, sizeBytes / 2, false),
                 callBytes,
@@ -73,6 +82,10 @@ public record TaskSpec(
                                 prefix + "pattern",
                                 "merge",
                                 text -> ScenarioProperties.parseChoice(text, List.of(Pattern.values()))),
+                        properties.parseValue(
+                                prefix + "content",
+                                "random",
+                                text -> ScenarioProperties.parseChoice(text, List.of(Content.values()))),
                         properties
                                 .parseValue(prefix + "size", "1 GiB", Distribution::parsePositiveSize)
                                 .getValue(index, count),

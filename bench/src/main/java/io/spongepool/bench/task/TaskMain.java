@@ -19,6 +19,9 @@ public final class TaskMain implements Workload.Checkpoints {
     public static final String READY = "ready";
     public static final String WRITTEN = "written";
 
+    /** The process then waits for the end of its input, so that its heap does not become idle memory of the worker. */
+    public static final String FINISHED = "finished";
+
     /** Answered with {@code true} until all faults are over. */
     public static final String FAULT_QUERY = "faults-pending";
 
@@ -45,8 +48,13 @@ public final class TaskMain implements Workload.Checkpoints {
         while (true) {
             TaskResult result = workload.run(factory, main);
             System.out.println(json.toJson(result));
-            if (result.killed() || !result.error().isEmpty() || System.currentTimeMillis() >= endMillis) {
+            if (result.killed() || !result.error().isEmpty()) {
                 // Like SIGKILL, this closes nothing.
+                Runtime.getRuntime().halt(0);
+            }
+            if (System.currentTimeMillis() >= endMillis) {
+                System.out.println(FINISHED);
+                main.input.readLine();
                 Runtime.getRuntime().halt(0);
             }
             workload = new Workload(main.task);
@@ -76,6 +84,10 @@ public final class TaskMain implements Workload.Checkpoints {
             case HDFS -> {
                 SpillStore hdfs = new HdfsStore(HdfsStore.connect(addresses.get(0)), task.name());
                 yield () -> hdfs;
+            }
+            case DISK_LZ4 -> {
+                Lz4Store.loadCodec();
+                yield () -> new Lz4Store(new LocalFileStore(addresses, task.name()));
             }
             case DISK, RAM_DISK -> () -> new LocalFileStore(addresses, task.name());
         };

@@ -46,7 +46,7 @@ final class Workload {
 
     private final TaskSpec task;
     private final SplittableRandom random = new SplittableRandom();
-    private final TaskData data = new TaskData(random);
+    private final TaskData data;
     private final byte[] readBuffer = new byte[TaskData.BLOCK_BYTES];
     private final Histogram callMicros = new Histogram(2);
     private int fileCount;
@@ -58,6 +58,7 @@ final class Workload {
 
     Workload(TaskSpec task) {
         this.task = task;
+        this.data = new TaskData(random, task.content());
     }
 
     TaskResult run(StoreFactory factory, Checkpoints checkpoints) {

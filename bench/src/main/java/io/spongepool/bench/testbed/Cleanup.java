@@ -3,9 +3,15 @@ package io.spongepool.bench.testbed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Undoes set-up steps in reverse order, when it is closed or the JVM is terminated. Thread-safe. */
 public final class Cleanup implements AutoCloseable {
@@ -33,6 +39,13 @@ public final class Cleanup implements AutoCloseable {
         return scope;
     }
 
+    /** Returns a scope for each of {@code keys}. They are closed concurrently. */
+    <K> Map<K, Cleanup> createConcurrentScopes(List<K> keys) {
+        Map<K, Cleanup> scopes = keys.stream().collect(Collectors.toMap(key -> key, key -> new Cleanup(gate)));
+        defer(() -> Concurrency.runConcurrently(scopes.values(), Cleanup::close));
+        return scopes;
+    }
+
     /** Runs {@code setUp} entirely before the cleanup that follows a signal, or throws if that cleanup has begun. */
     public <T> T runSetUp(SetUp<T> setUp) throws IOException {
         gate.beginStep();
@@ -57,6 +70,17 @@ public final class Cleanup implements AutoCloseable {
                 descendants.forEach(ProcessHandle::destroyForcibly);
             });
             return process;
+        });
+    }
+
+    /** Runs {@code task} on its own thread until the cleanup, which waits for a run that has begun. */
+    void startPeriodicTask(Duration interval, Runnable task) {
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+        var unused =
+                executor.scheduleWithFixedDelay(task, interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
+        defer(() -> {
+            executor.shutdown();
+            executor.awaitTermination(1, TimeUnit.MINUTES);
         });
     }
 

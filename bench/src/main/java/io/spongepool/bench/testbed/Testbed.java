@@ -1,29 +1,41 @@
 package io.spongepool.bench.testbed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.scenario.Scenario;
+import io.spongepool.bench.scenario.Store;
 import io.spongepool.node.cluster.os.MemoryCgroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The links and disks of this host's nodes, new for each run. */
+/** The links, disks and memory of this host's workers, new for each run. */
 public final class Testbed {
+    /** The kernel's default {@code vm.dirty_ratio} is a fifth of the available memory. */
+    private static final int DIRTY_LIMIT_DIVISOR = 5;
+
     public final Scenario scenario;
     public final HostShare share;
     public final List<NodeSpec> nodes;
     public final Path directory;
     public final Cleanup cleanup;
     public final Set<String> unenforcedLimits = ConcurrentHashMap.newKeySet();
+    private final Map<NodeSpec, WorkerMemory> memories = new HashMap<>();
+    private final Map<NodeSpec, List<EmulatedDisk>> emulatedDisks = new ConcurrentHashMap<>();
+    private final List<Process> writebackProcesses = new CopyOnWriteArrayList<>();
     private @Nullable VirtualNetwork network;
 
-    public Testbed(Scenario scenario, HostShare share, Path parentDirectory, Cleanup cleanup)
+    public Testbed(Scenario scenario, Store store, HostShare share, Path parentDirectory, Cleanup cleanup)
             throws IOException, InterruptedException {
         this.scenario = scenario;
         this.share = share;
@@ -33,11 +45,33 @@ public final class Testbed {
         this.directory = cleanup.createDirectory(parentDirectory);
         this.cleanup = cleanup;
         createNetwork();
-        Concurrency.runConcurrently(nodes, this::createDisks);
+        if (store.usesWorkerDisks()) {
+            List<NodeSpec> usedNodes = nodes.stream()
+                    .filter(node -> store == Store.SPONGEPOOL || scenario.isOwner(node))
+                    .toList();
+            createMemories(usedNodes);
+            createDisks(usedNodes);
+        }
+        for (NodeSpec node : nodes) {
+            for (Path disk : getDisks(node)) {
+                Files.createDirectories(disk);
+            }
+        }
     }
 
     public Optional<VirtualNetwork> getNetwork() {
         return Optional.ofNullable(network);
+    }
+
+    /** Returns nothing if the store does not use the worker's memory, or if it cannot be limited. */
+    public Optional<WorkerMemory> getMemory(NodeSpec node) {
+        return Optional.ofNullable(memories.get(node));
+    }
+
+    /** Like {@link WorkerMemory#admitProcess}, with an empty result if the worker's memory is not limited. */
+    public List<String> admitProcess(NodeSpec node, long processBytes) throws IOException {
+        WorkerMemory memory = memories.get(node);
+        return memory == null ? List.of() : memory.admitProcess(processBytes);
     }
 
     public List<Path> getDisks(NodeSpec node) {
@@ -46,14 +80,23 @@ public final class Testbed {
                 .toList();
     }
 
-    /** Returns a new cgroup, or reports {@code limitName} as not enforced. */
-    public Optional<MemoryCgroup> createMemoryCgroup(String limitName) throws IOException {
-        return cleanup.runSetUp(() -> {
-            Optional<MemoryCgroup> cgroup = MemoryCgroup.tryCreate();
-            cgroup.ifPresentOrElse(
-                    cleanup::defer, () -> unenforcedLimits.add(limitName + " (needs root and cgroup v1)"));
-            return cgroup;
-        });
+    /** Returns no disks if the store does not use those of {@code node}, or if they have no enforced rate. */
+    public List<EmulatedDisk> getEmulatedDisks(NodeSpec node) {
+        return emulatedDisks.getOrDefault(node, List.of());
+    }
+
+    public List<EmulatedDisk> listEmulatedDisks() {
+        return emulatedDisks.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Notes the limits that have lapsed, and removes the disks' delays, which would only slow the cleanup. */
+    public void endRun() throws IOException {
+        if (!writebackProcesses.stream().allMatch(Process::isAlive)) {
+            unenforcedLimits.add("writeback delay (needs Linux 6.5)");
+        }
+        for (EmulatedDisk disk : listEmulatedDisks()) {
+            disk.scaleServiceTime(0);
+        }
     }
 
     private void createNetwork() throws IOException, InterruptedException {
@@ -68,19 +111,56 @@ public final class Testbed {
         }
     }
 
-    private void createDisks(NodeSpec node) throws IOException {
-        for (Path disk : getDisks(node)) {
-            cleanup.runSetUp(() -> createDisk(node, disk));
+    private void createMemories(List<NodeSpec> usedNodes) throws IOException {
+        for (NodeSpec node : usedNodes) {
+            Optional<MemoryCgroup> cgroup = cleanup.runSetUp(() -> {
+                Optional<MemoryCgroup> created = MemoryCgroup.tryCreate();
+                created.ifPresent(cleanup::defer);
+                return created;
+            });
+            if (cgroup.isPresent()) {
+                memories.put(node, new WorkerMemory(node, cgroup.get(), cleanup));
+            } else {
+                unenforcedLimits.add("worker memory (needs root and cgroup v1)");
+            }
         }
     }
 
-    private Path createDisk(NodeSpec node, Path disk) throws IOException {
-        Files.createDirectory(disk);
-        if (node.diskRate() > 0 && ThrottledDisk.isSupported()) {
-            ThrottledDisk.mountDisk(disk, node.diskBytes(), node.diskRate(), cleanup);
-        } else if (node.diskRate() > 0) {
-            unenforcedLimits.add("disk rate (needs root, loop devices, e2fsprogs and cgroup v1)");
+    private void createDisks(List<NodeSpec> usedNodes) throws IOException, InterruptedException {
+        List<NodeSpec> limitedNodes = usedNodes.stream()
+                .filter(node -> node.disk().bytesPerSecond() > 0)
+                .toList();
+        if (limitedNodes.isEmpty()) {
+            return;
         }
+        DiskPrograms programs =
+                cleanup.runSetUp(() -> DiskPrograms.tryCompile(directory)).orElse(null);
+        if (programs == null) {
+            unenforcedLimits.add("disk rate, seeks and dirty limit (need " + DiskPrograms.REQUIREMENTS + ")");
+            return;
+        }
+        Map<EmulatedDisk, Long> dirtyLimitBytes = new ConcurrentHashMap<>();
+        Map<NodeSpec, Cleanup> scopes = cleanup.runSetUp(() -> cleanup.createConcurrentScopes(limitedNodes));
+        Concurrency.runConcurrently(limitedNodes, node -> {
+            Cleanup scope = requireNonNull(scopes.get(node));
+            for (Path mountPoint : getDisks(node)) {
+                EmulatedDisk disk = scope.runSetUp(() -> createDisk(node, mountPoint, programs, scope));
+                emulatedDisks
+                        .computeIfAbsent(node, unused -> new CopyOnWriteArrayList<>())
+                        .add(disk);
+                dirtyLimitBytes.put(disk, node.getAvailableBytes() / DIRTY_LIMIT_DIVISOR / node.diskCount());
+            }
+        });
+        cleanup.runSetUp(() -> {
+            DirtyLimits.start(dirtyLimitBytes, unenforcedLimits, cleanup);
+            return dirtyLimitBytes;
+        });
+    }
+
+    private EmulatedDisk createDisk(NodeSpec node, Path mountPoint, DiskPrograms programs, Cleanup scope)
+            throws IOException {
+        EmulatedDisk disk = new EmulatedDisk(Files.createDirectory(mountPoint), node.disk(), programs, scope);
+        writebackProcesses.add(disk.startWriteback(programs, scenario.writebackDelay()));
         return disk;
     }
 }

@@ -34,7 +34,7 @@ class ScenarioTest {
 
         assertThat(variants)
                 .extracting(variant -> variant.tasks().get(0).sizeBytes())
-                .containsExactly(1L << 30, 8L << 30);
+                .containsExactly(1L << 30, 48L << 30);
         assertThat(variants)
                 .extracting(variant -> variant.nodes().get(0).diskCount())
                 .containsExactly(1, 4);

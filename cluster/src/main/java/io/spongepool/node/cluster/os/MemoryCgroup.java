@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** A version 1 memory cgroup without swap, nested in this process's cgroup. */
 public final class MemoryCgroup implements AutoCloseable {
@@ -47,7 +49,18 @@ public final class MemoryCgroup implements AutoCloseable {
     public void limitGrowth(long bytes) throws IOException {
         long usedBytes = Long.parseLong(
                 Files.readAllLines(directory.resolve("memory.usage_in_bytes")).get(0));
-        Files.writeString(directory.resolve("memory.limit_in_bytes"), String.valueOf(usedBytes + bytes));
+        setLimit(usedBytes + bytes);
+    }
+
+    public void setLimit(long bytes) throws IOException {
+        Files.writeString(directory.resolve("memory.limit_in_bytes"), String.valueOf(bytes));
+    }
+
+    /** Returns the values of {@code memory.stat} by their names, such as {@code total_rss}. */
+    public Map<String, Long> readStatistics() throws IOException {
+        return Files.readAllLines(directory.resolve("memory.stat")).stream()
+                .map(line -> line.split(" ", -1))
+                .collect(Collectors.toMap(fields -> fields[0], fields -> Long.valueOf(fields[1])));
     }
 
     public boolean hasOomKill() throws IOException {

@@ -1,0 +1,74 @@
+package io.spongepool.bench.testbed;
+
+import io.spongepool.bench.scenario.NodeSpec;
+import io.spongepool.node.cluster.os.MemoryCgroup;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The memory cgroup of one worker, for its node, its tasks and their page cache. The limit is the idle memory and the
+ * headroom on top of the JVMs' own memory, and follows that memory, because a JVM's size does not shrink with a
+ * scenario's scale. Thread-safe.
+ */
+public final class WorkerMemory {
+    private static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
+
+    /** JVMs that grow by more than this take the rest from the idle memory. */
+    private static final long MAX_GROWTH_BYTES = 128 << 20;
+
+    private static final long LIMIT_STEP_BYTES = 2 << 20;
+
+    private final NodeSpec node;
+    private final MemoryCgroup cgroup;
+    private long reservedBytes;
+    private long initialHugePageBytes;
+    private long limitBytes;
+
+    WorkerMemory(NodeSpec node, MemoryCgroup cgroup, Cleanup cleanup) throws IOException {
+        this.node = node;
+        this.cgroup = cgroup;
+        updateLimit();
+        cleanup.startPeriodicTask(UPDATE_INTERVAL, () -> {
+            try {
+                updateLimit();
+            } catch (IOException expected) {
+                // The kernel refuses a lower limit while it cannot reclaim the excess; the next update retries.
+            }
+        });
+    }
+
+    /** Makes room for a process of {@code processBytes}, and returns a command that executes it in the cgroup. */
+    public synchronized List<String> admitProcess(long processBytes) throws IOException {
+        reservedBytes += processBytes;
+        updateLimit();
+        return cgroup.getCommandPrefix();
+    }
+
+    /** Replaces the admitted sizes with the processes' current anonymous memory plus {@code futureBytes}. */
+    public synchronized void resetLimit(long futureBytes) throws IOException {
+        Map<String, Long> statistics = cgroup.readStatistics();
+        reservedBytes = statistics.getOrDefault("total_rss", 0L) + futureBytes;
+        initialHugePageBytes = statistics.getOrDefault("total_rss_huge", 0L);
+        updateLimit();
+    }
+
+    public boolean hasOomKill() throws IOException {
+        return cgroup.hasOomKill();
+    }
+
+    private synchronized void updateLimit() throws IOException {
+        Map<String, Long> statistics = cgroup.readStatistics();
+        // A node that lends anonymous memory puts it in huge pages, which must not raise the limit.
+        long lentBytes =
+                node.memoryBytes() == 0 ? 0 : statistics.getOrDefault("total_rss_huge", 0L) - initialHugePageBytes;
+        long growthBytes = statistics.getOrDefault("total_rss", 0L) - lentBytes - reservedBytes;
+        long newLimitBytes =
+                node.getAvailableBytes() + reservedBytes + Math.max(0, Math.min(MAX_GROWTH_BYTES, growthBytes));
+        if (Math.abs(newLimitBytes - limitBytes) >= LIMIT_STEP_BYTES) {
+            cgroup.setLimit(newLimitBytes);
+            limitBytes = newLimitBytes;
+        }
+    }
+}

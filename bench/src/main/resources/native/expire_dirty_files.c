@@ -1,0 +1,81 @@
+/*
+ * Applies vm.dirty_expire_centisecs to one directory tree, without changing it for the machine: a file that has had
+ * dirty pages for DELAY_MILLISECONDS is written back whole. As in the kernel, the check runs six times in that delay.
+ *
+ * The process exits at the end of its input, and with code 1 if the kernel lacks cachestat (Linux 6.5).
+ */
+#define _GNU_SOURCE
+#include <err.h>
+#include <fcntl.h>
+#include <ftw.h>
+#include <poll.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { CACHESTAT_SYSCALL = 451, CHECKS_PER_DELAY = 6, SLICE_BYTES = 4 << 20, MAX_INODE_NUMBER = 1 << 28 };
+
+/* By inode number, the time at which the file was first seen dirty, or 0. Only the touched pages become resident. */
+static int64_t *dirty_since_ms;
+static int64_t delay_ms;
+
+static int64_t get_time_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * INT64_C(1000) + now.tv_nsec / 1000000;
+}
+
+static uint64_t count_dirty_pages(int descriptor) {
+    uint64_t whole_file[2] = {0, 0};
+    struct {
+        uint64_t cached, dirty, under_writeback, evicted, recently_evicted;
+    } page_counts;
+    if (syscall(CACHESTAT_SYSCALL, descriptor, whole_file, &page_counts, 0)) err(1, "cachestat");
+    return page_counts.dirty;
+}
+
+/* Stops when the file is deleted, because the kernel would then discard its dirty pages. */
+static void write_back_file(int descriptor, off_t size) {
+    struct stat status;
+    for (off_t offset = 0; offset < size && !fstat(descriptor, &status) && status.st_nlink; offset += SLICE_BYTES)
+        sync_file_range(descriptor, offset, SLICE_BYTES, SYNC_FILE_RANGE_WRITE);
+}
+
+static int check_file(const char *path, const struct stat *status, int type, struct FTW *position) {
+    int descriptor = type == FTW_F && S_ISREG(status->st_mode) ? open(path, O_RDONLY) : -1;
+    if (descriptor < 0) return 0;
+    int64_t *since_ms = &dirty_since_ms[status->st_ino % MAX_INODE_NUMBER];
+    struct statx birth;
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    /* A new file can reuse the inode number of a deleted one. */
+    if (!statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &birth) && (birth.stx_mask & STATX_BTIME)) {
+        int64_t age_ms =
+            (now.tv_sec - birth.stx_btime.tv_sec) * 1000 + (now.tv_nsec - birth.stx_btime.tv_nsec) / 1000000;
+        if (*since_ms < get_time_ms() - age_ms) *since_ms = 0;
+    }
+    if (!count_dirty_pages(descriptor)) {
+        *since_ms = 0;
+    } else if (!*since_ms) {
+        *since_ms = get_time_ms();
+    } else if (get_time_ms() - *since_ms >= delay_ms) {
+        *since_ms = 0;
+        write_back_file(descriptor, status->st_size);
+    }
+    close(descriptor);
+    return 0;
+}
+
+int main(int argument_count, char **arguments) {
+    if (argument_count != 3) errx(2, "usage: expire_dirty_files DIRECTORY DELAY_MILLISECONDS");
+    delay_ms = atoll(arguments[2]);
+    if (!(dirty_since_ms = calloc(MAX_INODE_NUMBER, sizeof *dirty_since_ms))) err(1, "calloc");
+    int directory = open(arguments[1], O_RDONLY);
+    if (directory < 0) err(1, "open %s", arguments[1]);
+    count_dirty_pages(directory);
+    close(directory);
+    struct pollfd input = {STDIN_FILENO, POLLIN};
+    while (poll(&input, 1, delay_ms / CHECKS_PER_DELAY + 1) == 0) nftw(arguments[1], check_file, 16, FTW_PHYS);
+    return 0;
+}
