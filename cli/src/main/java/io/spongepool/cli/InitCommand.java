@@ -1,7 +1,6 @@
 package io.spongepool.cli;
 
 import io.spongepool.node.cluster.LocalNode;
-import io.spongepool.node.config.ConfigFile;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Setting;
 import io.spongepool.node.config.Settings;
@@ -49,7 +48,7 @@ final class InitCommand implements Callable<Integer> {
         Path tlsDirectory = directory.resolve("tls");
         if (!Files.exists(configFile)) {
             String text = createConfigText();
-            ConfigFile.parseValues("--set", text);
+            NodeConfig.validateText(configFile, text);
             Files.createDirectories(directory);
             Files.writeString(configFile, text, StandardOpenOption.CREATE_NEW);
             System.out.println("Wrote " + configFile);

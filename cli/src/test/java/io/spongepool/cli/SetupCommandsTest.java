@@ -37,9 +37,15 @@ final class SetupCommandsTest {
         assertThat(config.getTlsDirectory().resolve("node.pem")).hasContent(credentials);
     }
 
-    @Test
-    void initWritesNothingAfterAnInvalidSetting() throws Exception {
-        runCommand("init", "--dir", directory, "--set", "cluster.seed=a").assertFailure("did you mean cluster.seeds?");
+    @ParameterizedTest
+    @CsvSource({
+        "cluster.seed=a,did you mean cluster.seeds?",
+        "chunk.size=48k,not a power of two",
+        "staging.size=1m,staging.size: must be at least",
+        "http.port=7420,must differ from node.port"
+    })
+    void initWritesNothingAfterAnInvalidSetting(String setting, String expectedMessage) throws Exception {
+        runCommand("init", "--dir", directory, "--set", setting).assertFailure(expectedMessage);
         assertThat(directory).isEmptyDirectory();
     }
 

@@ -70,6 +70,11 @@ public final class NodeCore {
         this.build = build;
     }
 
+    /** Owners find that the chunks under the previous identity are gone, and repair them. */
+    public void changeIdentity(NodeInfo self) {
+        context.self = self;
+    }
+
     public SpillService getSpillService() {
         return owner.getSpillService();
     }

@@ -20,6 +20,7 @@ final class ComponentSettings {
     static PeerSettings createPeerSettings(NodeConfig config) throws ConfigException {
         return new PeerSettings(
                 config.resolvePeerAddress(),
+                config.getSeeds(),
                 config.find(Settings.NETWORK_THREADS).orElse(0),
                 config.find(Settings.NETWORK_SEND_RATE).orElse(0L),
                 config.find(Settings.NETWORK_RECEIVE_RATE).orElse(0L),

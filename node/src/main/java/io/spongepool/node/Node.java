@@ -7,6 +7,7 @@ import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.port.MetadataLog;
 import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.admin.HostStatus;
@@ -32,6 +33,7 @@ import io.spongepool.node.security.Credentials;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.disk.DirectDiskStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
+import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.payload.AffinityExecutor;
 import io.spongepool.node.storage.payload.ParityProcessor;
 import io.spongepool.node.storage.payload.PayloadWorkers;
@@ -42,11 +44,13 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +63,9 @@ final class Node {
 
     private final NodeConfig config;
     private final PidFile pidFile;
+    private final NodeIdentity identity;
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final FileKeeper fileKeeper;
     private final CoreExecutor core;
     private final AdminService admin;
 
@@ -70,22 +76,29 @@ final class Node {
         StartupChecks.checkMachine(config);
         Credentials credentials = config.get(Settings.TLS_ENABLED) ? loadCredentials(config) : null;
         Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
-        registerResource(DirectoryLock.acquire(memoryDirectory, config.get(Settings.DISK_DIRECTORIES)));
+        List<Path> diskDirectories = config.get(Settings.DISK_DIRECTORIES);
+        DirectoryLock lock = registerResource(DirectoryLock.acquire(memoryDirectory, diskDirectories));
+        identity = new NodeIdentity(config);
         OomScore.preferThisProcess();
-        MetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryDirectory, config.getStagingBytes());
 
         core = new CoreExecutor(fatalErrorHandler);
         NodeAllocator allocator = new NodeAllocator();
+        DirectDiskStore disk = DirectDiskStore.open(ComponentSettings.createDiskSettings(config), allocator, core);
+        MemoryDirectory memoryFiles = new MemoryDirectory(
+                memoryDirectory,
+                () -> diskDirectories.stream()
+                        .filter(directory -> !disk.listFailedDirectories().contains(directory))
+                        .toList());
+        MetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
 
         PayloadWorkers workers = new PayloadWorkers();
-        MemoryStore localMemory = MappedMemoryStore.openLocal(memoryDirectory, workers, core);
+        MemoryStore localMemory = MappedMemoryStore.openLocal(memoryFiles, workers, core);
         AffinityExecutor affinity = new AffinityExecutor(workers);
         MemoryStore lentMemory = MappedMemoryStore.openLent(workers, affinity, core);
         PeerNetwork network = registerResource(
                 bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
-        DirectDiskStore disk = DirectDiskStore.open(ComponentSettings.createDiskSettings(config), allocator, core);
         NodeCore nodeCore = new NodeCore(
-                config.getNodeInfo(),
+                identity.getNodeInfo(),
                 config,
                 new Environment(
                         core,
@@ -104,10 +117,17 @@ final class Node {
 
         PoolLimitController poolLimit = PoolLimitController.start(
                 ComponentSettings.createPoolSettings(config), admin, localMemory, lentMemory, core);
+        network.setConflictHandler((address, ipAddress) -> identity.resolveConflict(address, ipAddress)
+                .ifPresent(self -> {
+                    nodeCore.changeIdentity(self);
+                    network.changeIdentity(self);
+                }));
         network.start(nodeCore.getPeerListener());
         HostStatus hostStatus = new HostStatus(
                 network::getMetrics, disk::listFailedDirectories, credentials == null ? null : credentials.getExpiry());
-        core.execute(() -> admin.addProblemSource(hostStatus::listProblems));
+        addProblemSource(hostStatus::listProblems);
+        addProblemSource(() -> identity.findProblem().stream().toList());
+        addProblemSource(() -> network.findReachabilityProblem().stream().toList());
         StatusSource status = new StatusCollector(admin, core, hostStatus::createSnapshot);
         if (config.get(Settings.HTTP_PORT) != 0) {
             registerResource(StatusServer.start(config.resolveHttpAddress(), status));
@@ -118,13 +138,18 @@ final class Node {
                 new NodeAdminHandler(admin, core, status, poolLimit),
                 allocator,
                 core));
+        fileKeeper = new FileKeeper(
+                memoryFiles,
+                List.of(() -> lock.ensureLocked(memoryDirectory), identity::restoreFile, pidFile::restoreFile));
+        addProblemSource(fileKeeper::listProblems);
         new IdleHeapTrimmer(core, admin).scheduleCheck();
     }
 
     /** Writes the pid file, which therefore also signals that the node is ready. */
     void announceReady() throws IOException {
         pidFile.writeProcessId();
-        NodeInfo self = config.getNodeInfo();
+        fileKeeper.start();
+        NodeInfo self = identity.getNodeInfo();
         LOG.info(
                 "Node {} is ready: machine {}, rack {}, link {}/s, socket {}",
                 self.address(),
@@ -150,6 +175,7 @@ final class Node {
             Thread.sleep(EVICTION_POLL_MILLIS);
         }
         core.close();
+        fileKeeper.stop();
         pidFile.deleteIfExists();
         for (AutoCloseable resource : resources) {
             resource.close();
@@ -170,6 +196,10 @@ final class Node {
         }
     }
 
+    private void addProblemSource(Supplier<List<Problem>> source) {
+        core.execute(() -> admin.addProblemSource(source));
+    }
+
     private long fetchLentBytes() {
         return CompletableFuture.supplyAsync(admin::getStatus, core).join().get(Metric.LENT_BYTES);
     }
@@ -184,7 +214,7 @@ final class Node {
             throws ConfigException {
         PeerSettings settings = ComponentSettings.createPeerSettings(config);
         try {
-            return PeerNetwork.bind(config.getNodeInfo(), settings, credentials, allocator, listenerExecutor);
+            return PeerNetwork.bind(identity.getNodeInfo(), settings, credentials, allocator, listenerExecutor);
         } catch (IOException e) {
             throw new ConfigException(
                     e.getMessage() + "; check " + Settings.NODE_PORT + " and " + Settings.NETWORK_BIND, e);

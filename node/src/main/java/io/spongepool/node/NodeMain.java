@@ -4,6 +4,7 @@ import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,9 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
+        // By default the JVM would dial a node's previous IP address for 30 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> haltAfterError(error));
         try {
             Node node = new Node(

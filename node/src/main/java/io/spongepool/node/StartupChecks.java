@@ -42,11 +42,11 @@ final class StartupChecks {
             throw new ConfigException(Settings.MEMORY_DIRECTORY + ": " + directory + " must be on tmpfs, but the mount "
                     + store + " is " + store.type());
         }
-        // After a restart, the node's own files account for some of the used space.
-        long bytes = Files.exists(directory) ? store.getTotalSpace() : store.getUsableSpace();
+        // The used space does not count: while the tmpfs is full, the node's files are on a disk.
+        long bytes = store.getTotalSpace();
         String shortage = "the tmpfs mount " + store + " of " + Settings.MEMORY_DIRECTORY + " has only "
                 + Units.formatSize(bytes);
-        if (bytes <= config.getStagingBytes()) {
+        if (bytes > 0 && bytes <= config.getStagingBytes()) {
             throw new ConfigException(Settings.STAGING_SIZE + " is " + Units.formatSize(config.getStagingBytes())
                     + ", but " + shortage + "; enlarge it with 'mount -o remount,size=' or a container's --shm-size");
         }

@@ -11,7 +11,9 @@ public final class NodeContext {
     /** The interval at which each state machine's {@code onTick} runs, unless the node is idle. */
     public static final long TICK_NANOS = 100 * Durations.MILLISECOND;
 
-    public final NodeInfo self;
+    /** Changes if another node turns out to have the same address. */
+    public NodeInfo self;
+
     public final CoreSettings settings;
     public final Environment environment;
     public final Metrics metrics = new Metrics();

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 final class HostProbe {
     private static final int COMMAND_TIMEOUT_SECONDS = 10;
     private static final long BYTES_PER_MEGABIT = 125_000;
+    private static final long MIN_VIRTUAL_DEVICE_MEGABITS = 1000;
 
     private HostProbe() {}
 
@@ -39,12 +40,19 @@ final class HostProbe {
     static Optional<Long> readLinkRate(InetAddress address) {
         try {
             NetworkInterface device = NetworkInterface.getByInetAddress(address);
-            if (device == null) {
-                return Optional.empty();
-            }
-            long megabits = Long.parseLong(Files.readAllLines(Path.of("/sys/class/net", device.getName(), "speed"))
-                    .get(0));
-            return megabits > 0 ? Optional.of(megabits * BYTES_PER_MEGABIT) : Optional.empty();
+            return device == null ? Optional.empty() : readLinkRate(Path.of("/sys/class/net", device.getName()));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Ignores a low speed of a virtual device: TUN and TAP devices, and bridges over them, always report 10 Mbit/s. */
+    static Optional<Long> readLinkRate(Path sysfsDirectory) {
+        try {
+            long megabits = Long.parseLong(
+                    Files.readAllLines(sysfsDirectory.resolve("speed")).get(0));
+            long minMegabits = Files.exists(sysfsDirectory.resolve("device")) ? 1 : MIN_VIRTUAL_DEVICE_MEGABITS;
+            return megabits >= minMegabits ? Optional.of(megabits * BYTES_PER_MEGABIT) : Optional.empty();
         } catch (IOException e) {
             // Loopback and many virtual devices answer EINVAL.
             return Optional.empty();

@@ -11,7 +11,6 @@ import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,8 +30,7 @@ public final class NodeConfig implements CoreSettings {
 
     private final Path file;
     private final Map<String, String> values;
-    private final NodeInfo nodeInfo;
-    private final Set<Integer> adminUserIds = new HashSet<>();
+    private final HostIdentity host;
 
     // Parsed once, because the state machines read them for every chunk.
     private final int chunkBytes;
@@ -51,9 +49,9 @@ public final class NodeConfig implements CoreSettings {
     private final Duration reportInterval;
     private final Duration detachedSessionTimeout;
 
-    private NodeConfig(Path file) throws IOException {
+    private NodeConfig(Path file, Map<String, String> values, boolean probeHost) throws IOException {
         this.file = file.toAbsolutePath();
-        values = ConfigFile.readValues(file);
+        this.values = values;
         chunkBytes = get(Settings.CHUNK_SIZE).intValue();
         stripeWidth = get(Settings.STRIPE_WIDTH);
         workingSetSize = get(Settings.PLACEMENT_WORKING_SET);
@@ -72,29 +70,20 @@ public final class NodeConfig implements CoreSettings {
         reportInterval = get(Settings.CLUSTER_REPORT_INTERVAL);
         detachedSessionTimeout = get(Settings.SESSION_DETACHED_TIMEOUT);
         checkConsistency();
-        for (String user : find(Settings.ADMIN_USERS).orElse(List.of())) {
-            adminUserIds.add(HostProbe.resolveUserId(user));
-        }
-
-        String host = find(Settings.NODE_HOST).orElse(HostProbe.readHostName());
-        InetAddress address = resolveOwnAddress(host);
-        checkSetting(
-                !address.isAnyLocalAddress(),
-                Settings.NODE_HOST,
-                "other nodes cannot connect to " + host + "; set " + Settings.NETWORK_BIND
-                        + " to listen on all addresses");
-        nodeInfo = new NodeInfo(
-                host + ":" + get(Settings.NODE_PORT), find(Settings.MACHINE_ID).orElse(host), resolveRack(address));
-        long linkRate = find(Settings.NETWORK_LINK_RATE)
-                .or(() -> HostProbe.readLinkRate(address))
-                .orElse(CORE_DEFAULTS.getLinkBytesPerSecond());
+        host = probeHost ? HostIdentity.probeHost(this) : HostIdentity.UNKNOWN;
         linkBytesPerSecond = Math.min(
-                linkRate, Math.min(getLimit(Settings.NETWORK_SEND_RATE), getLimit(Settings.NETWORK_RECEIVE_RATE)));
+                host.linkBytesPerSecond(),
+                Math.min(getLimit(Settings.NETWORK_SEND_RATE), getLimit(Settings.NETWORK_RECEIVE_RATE)));
     }
 
     /** Reads {@code file}, resolves the host name and runs the topology script. */
     public static NodeConfig load(Path file) throws IOException {
-        return new NodeConfig(file);
+        return new NodeConfig(file, ConfigFile.readValues(file), true);
+    }
+
+    /** Runs the checks of {@link #load} that do not depend on the machine, on the future content of {@code file}. */
+    public static void validateText(Path file, String text) throws IOException {
+        var unused = new NodeConfig(file, ConfigFile.parseValues(file.toString(), text), false);
     }
 
     /** Returns the value of a setting, or nothing if it is {@code auto} or {@code none}. */
@@ -116,11 +105,16 @@ public final class NodeConfig implements CoreSettings {
     }
 
     public NodeInfo getNodeInfo() {
-        return nodeInfo;
+        return host.nodeInfo();
+    }
+
+    /** Returns the identity that this node would have with {@code nodeHost} as its {@code node.host}. */
+    public NodeInfo createNodeInfo(String nodeHost) {
+        return HostIdentity.createNodeInfo(this, nodeHost, getNodeInfo().rack());
     }
 
     public Set<Integer> getAdminUserIds() {
-        return Set.copyOf(adminUserIds);
+        return host.adminUserIds();
     }
 
     public Path getTlsDirectory() {
@@ -128,9 +122,13 @@ public final class NodeConfig implements CoreSettings {
     }
 
     public InetSocketAddress resolvePeerAddress() throws ConfigException {
-        String host =
+        String name =
                 find(Settings.NETWORK_BIND).or(() -> find(Settings.NODE_HOST)).orElse("0.0.0.0");
-        return new InetSocketAddress(resolveHost(Settings.NETWORK_BIND, host), get(Settings.NODE_PORT));
+        InetAddress address = resolveHost(Settings.NETWORK_BIND, name);
+        // Other machines resolve this machine's name to another address than its own /etc/hosts does.
+        return address.isLoopbackAddress() && !HostIdentity.isLoopbackName(name)
+                ? new InetSocketAddress(get(Settings.NODE_PORT))
+                : new InetSocketAddress(address, get(Settings.NODE_PORT));
     }
 
     public InetSocketAddress resolveHttpAddress() throws ConfigException {
@@ -232,33 +230,11 @@ public final class NodeConfig implements CoreSettings {
         return bytes;
     }
 
-    private String resolveRack(InetAddress address) throws ConfigException {
-        Optional<String> rack = find(Settings.RACK_ID);
-        Optional<Path> script = find(Settings.RACK_SCRIPT);
-        checkSetting(
-                rack.isEmpty() || script.isEmpty(),
-                Settings.RACK_ID,
-                "cannot be combined with " + Settings.RACK_SCRIPT);
-        return script.isPresent() ? HostProbe.runTopologyScript(script.get(), address) : rack.orElse("/default-rack");
-    }
-
-    /** Debian maps the machine's own name to 127.0.1.1, which has no link speed and which no topology script knows. */
-    private InetAddress resolveOwnAddress(String host) throws ConfigException {
-        InetAddress address = resolveHost(Settings.NODE_HOST, host);
-        return address.isLoopbackAddress() && find(Settings.NODE_HOST).isEmpty()
-                ? getSeeds().stream()
-                        .flatMap(seed -> HostProbe.findSourceAddress(seed).stream())
-                        .filter(source -> !source.isLoopbackAddress())
-                        .findFirst()
-                        .orElse(address)
-                : address;
-    }
-
-    private InetAddress resolveHost(Setting<String> setting, String host) throws ConfigException {
+    InetAddress resolveHost(Setting<String> setting, String name) throws ConfigException {
         try {
-            return InetAddress.getByName(host);
+            return InetAddress.getByName(name);
         } catch (UnknownHostException e) {
-            throw new ConfigException(file + ": " + setting + ": cannot resolve '" + host + "'", e);
+            throw new ConfigException(file + ": " + setting + ": cannot resolve '" + name + "'", e);
         }
     }
 
@@ -268,6 +244,10 @@ public final class NodeConfig implements CoreSettings {
                 !get(Settings.HTTP_PORT).equals(get(Settings.NODE_PORT)),
                 Settings.HTTP_PORT,
                 "must differ from " + Settings.NODE_PORT);
+        checkSetting(
+                find(Settings.RACK_ID).isEmpty() || find(Settings.RACK_SCRIPT).isEmpty(),
+                Settings.RACK_ID,
+                "cannot be combined with " + Settings.RACK_SCRIPT);
         Path socket = get(Settings.NODE_SOCKET);
         checkSetting(
                 socket.toString().getBytes(StandardCharsets.UTF_8).length <= MAX_SOCKET_PATH_BYTES,
@@ -280,7 +260,7 @@ public final class NodeConfig implements CoreSettings {
                 memoryDirectory + " is also " + Settings.MEMORY_DIRECTORY);
     }
 
-    private void checkSetting(boolean condition, Setting<?> setting, String message) throws ConfigException {
+    void checkSetting(boolean condition, Setting<?> setting, String message) throws ConfigException {
         if (!condition) {
             throw new ConfigException(file + ": " + setting + ": " + message);
         }

@@ -43,7 +43,7 @@ public final class Settings {
             "node.host",
             AUTO,
             HOST,
-            "The name or address at which other nodes reach this one. `auto` is the machine's host name.");
+            "The name or address at which other nodes reach this one. `auto` is the machine's host name. If another node has that name, this one advertises its IP address.");
     public static final Setting<Integer> NODE_PORT = defineSetting(
             "node.port",
             "7420",
@@ -173,7 +173,7 @@ public final class Settings {
             "network.bind",
             AUTO,
             HOST,
-            "The local address of `node.port`. `auto` is `node.host` if that is set, and all addresses otherwise.");
+            "The local address of `node.port`. `auto` is `node.host` if that is set, and all addresses otherwise. A machine's name that resolves to a loopback address also means all addresses.");
     public static final Setting<Integer> NETWORK_THREADS = defineSetting(
             "network.threads",
             AUTO,
@@ -183,7 +183,7 @@ public final class Settings {
             "network.link-rate",
             AUTO,
             RATE,
-            "The link's rate, which sizes windows and repair traffic. `auto` is the speed that sysfs reports for the interface of `node.host`, or 10 Gbit/s if it reports none.");
+            "The link's rate, which sizes windows and repair traffic. `auto` is the speed that sysfs reports for the interface of `node.host`, or 10 Gbit/s if it reports none or a virtual device reports under 1 Gbit/s.");
     public static final Setting<Long> NETWORK_SEND_RATE = defineSetting(
             "network.send-rate",
             NONE,

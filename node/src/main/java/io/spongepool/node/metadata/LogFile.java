@@ -1,7 +1,7 @@
 package io.spongepool.node.metadata;
 
-import io.spongepool.node.os.MemoryMapping;
-import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.storage.memory.MappedFile;
+import io.spongepool.node.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -34,35 +34,32 @@ final class LogFile implements AutoCloseable {
             MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     final Path path;
-    private final NativeFile file;
-    private final MemoryMapping mapping;
+    private final MappedFile file;
     private final ByteBuffer bytes;
     private final CRC32C checksum = new CRC32C();
     private int capacity;
     private int length = HEADER_BYTES;
 
     /** Maps the largest possible file, so that growth needs no new mapping. */
-    LogFile(Path path) throws IOException {
+    LogFile(MemoryDirectory directory, Path path) throws IOException {
         this.path = path;
         capacity = (int) Math.min(MAX_BYTES, Files.size(path));
-        file = NativeFile.open(path);
-        mapping = MemoryMapping.mapFile(file, MAX_BYTES);
-        bytes = mapping.slice(0, MAX_BYTES);
+        file = directory.openFile(path, MAX_BYTES, false);
+        bytes = file.getMapping().slice(0, MAX_BYTES);
     }
 
     /** Atomically creates a standby file of generation 0. */
-    static void createFile(Path path) throws IOException {
+    static void createFile(MemoryDirectory directory, Path path) throws IOException {
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".new");
-        Files.deleteIfExists(temporaryPath);
-        NativeFile.create(temporaryPath).close();
-        Files.write(
-                temporaryPath,
-                ByteBuffer.allocate(HEADER_BYTES)
-                        .putInt(MAGIC)
-                        .putInt(VERSION)
-                        .putLong(0)
-                        .putLong(STANDBY)
-                        .array());
+        try (MappedFile file = directory.createFile(temporaryPath, HEADER_BYTES, false)) {
+            file.allocateRange(0, HEADER_BYTES);
+            file.runWrite(() -> file.getMapping()
+                    .slice(0, HEADER_BYTES)
+                    .putInt(MAGIC)
+                    .putInt(VERSION)
+                    .putLong(0)
+                    .putLong(STANDBY));
+        }
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     }
 
@@ -135,20 +132,20 @@ final class LogFile implements AutoCloseable {
 
     /** Discards all records. */
     void markStandby() {
-        LONG_VIEW.setVolatile(bytes, COMMIT_OFFSET, STANDBY);
+        file.runWrite(() -> LONG_VIEW.setVolatile(bytes, COMMIT_OFFSET, STANDBY));
         length = HEADER_BYTES;
     }
 
     /** Discards all records, and notes that the other file has {@code generation}, so that its loss is detected. */
     void markSuperseded(long generation) {
         markStandby();
-        LONG_VIEW.setVolatile(bytes, GENERATION_OFFSET, generation);
+        file.runWrite(() -> LONG_VIEW.setVolatile(bytes, GENERATION_OFFSET, generation));
     }
 
     /** Writes {@code record} after the others, without committing it. */
     void writeRecord(ByteBuffer record) throws IOException {
         ensureCapacity((long) length + record.remaining());
-        bytes.put(length, record, record.position(), record.remaining());
+        file.runWrite(() -> bytes.put(length, record, record.position(), record.remaining()));
         length += record.remaining();
     }
 
@@ -156,19 +153,18 @@ final class LogFile implements AutoCloseable {
     void appendRecord(ByteBuffer record) throws IOException {
         writeRecord(record);
         checksum.update(record);
-        LONG_VIEW.setRelease(bytes, COMMIT_OFFSET, getCommitWord());
+        file.runWrite(() -> LONG_VIEW.setRelease(bytes, COMMIT_OFFSET, getCommitWord()));
     }
 
     /** Commits the records that were written to a standby file. */
     void commitGeneration(long generation) {
-        bytes.putLong(GENERATION_OFFSET, generation);
+        file.runWrite(() -> bytes.putLong(GENERATION_OFFSET, generation));
         computeChecksum();
-        LONG_VIEW.setVolatile(bytes, COMMIT_OFFSET, getCommitWord());
+        file.runWrite(() -> LONG_VIEW.setVolatile(bytes, COMMIT_OFFSET, getCommitWord()));
     }
 
     @Override
     public void close() {
-        mapping.close();
         file.close();
     }
 

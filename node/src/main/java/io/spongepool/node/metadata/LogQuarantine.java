@@ -1,5 +1,6 @@
 package io.spongepool.node.metadata;
 
+import io.spongepool.node.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,12 +23,13 @@ public final class LogQuarantine {
     private LogQuarantine() {}
 
     /** Like {@link MappedMetadataLog#open}, but replaces a corrupt log with an empty one. */
-    public static MappedMetadataLog openOrReplaceLog(Path memoryDirectory, long stagingBytes) throws IOException {
+    public static MappedMetadataLog openOrReplaceLog(MemoryDirectory memoryDirectory, long stagingBytes)
+            throws IOException {
         try {
             quarantineCorruptStandby(memoryDirectory);
             return MappedMetadataLog.open(memoryDirectory, stagingBytes);
         } catch (CorruptLogException e) {
-            quarantineLog(memoryDirectory, e);
+            quarantineLog(memoryDirectory.getPath(), e);
             return MappedMetadataLog.open(memoryDirectory, stagingBytes);
         }
     }
@@ -50,14 +52,14 @@ public final class LogQuarantine {
      *
      * @throws UnsupportedLogVersionException if either file has a newer version, before anything is changed
      */
-    private static void quarantineCorruptStandby(Path memoryDirectory) throws IOException {
+    private static void quarantineCorruptStandby(MemoryDirectory memoryDirectory) throws IOException {
         Map<Path, CorruptLogException> errorsByPath = new LinkedHashMap<>();
         boolean hasCommittedFile = false;
-        List<Path> paths = MappedMetadataLog.listPaths(memoryDirectory).stream()
+        List<Path> paths = MappedMetadataLog.listPaths(memoryDirectory.getPath()).stream()
                 .filter(Files::exists)
                 .toList();
         for (Path path : paths) {
-            try (LogFile file = new LogFile(path)) {
+            try (LogFile file = new LogFile(memoryDirectory, path)) {
                 file.verifyContents();
                 hasCommittedFile |= file.isCommitted();
             } catch (CorruptLogException e) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.port.MetadataLog;
+import io.spongepool.node.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -58,19 +59,19 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     }
 
     /**
-     * Opens or creates the log in the existing {@code memoryDirectory}. It keeps room to place {@code stagingBytes} of
+     * Opens or creates the log in {@code memoryDirectory}. It keeps room to place {@code stagingBytes} of
      * the smallest chunks.
      *
      * @throws CorruptLogException if the log is damaged, in which case it is left unchanged
      */
-    public static MappedMetadataLog open(Path memoryDirectory, long stagingBytes) throws IOException {
+    public static MappedMetadataLog open(MemoryDirectory memoryDirectory, long stagingBytes) throws IOException {
         List<LogFile> files = new ArrayList<>();
         try {
-            for (Path path : listPaths(memoryDirectory)) {
+            for (Path path : listPaths(memoryDirectory.getPath())) {
                 if (Files.notExists(path)) {
-                    LogFile.createFile(path);
+                    LogFile.createFile(memoryDirectory, path);
                 }
-                LogFile file = new LogFile(path);
+                LogFile file = new LogFile(memoryDirectory, path);
                 files.add(file);
                 file.verifyContents();
             }

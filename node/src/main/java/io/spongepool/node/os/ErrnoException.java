@@ -15,6 +15,10 @@ public final class ErrnoException extends IOException {
         this.errno = errno;
     }
 
+    int getErrno() {
+        return errno;
+    }
+
     /** Returns whether {@code exception} reports a full file system or an exhausted quota. */
     public static boolean isOutOfSpace(IOException exception) {
         return exception instanceof ErrnoException failure && (failure.errno == ENOSPC || failure.errno == EDQUOT);

@@ -32,6 +32,8 @@ final class Libc {
 
     static native int close(int descriptor);
 
+    static native long lseek(int descriptor, long offset, int whence);
+
     static native int ftruncate(int descriptor, long length);
 
     static native int fallocate(int descriptor, int mode, long offset, long length);

@@ -12,6 +12,7 @@ public final class MemoryMapping implements AutoCloseable {
 
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_SHARED = 0x1;
+    private static final int MAP_FIXED = 0x10;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
 
     /** The arguments of {@code madvise}. */
@@ -52,6 +53,15 @@ public final class MemoryMapping implements AutoCloseable {
     /** Maps the first {@code length} bytes of {@code file}, which may be shorter now and may be closed afterwards. */
     public static MemoryMapping mapFile(NativeFile file, int length) throws IOException {
         return new MemoryMapping(file.path, length, PAGE_BYTES, MAP_SHARED, file.descriptor);
+    }
+
+    /** Replaces the mapped file atomically. All views stay valid. */
+    public void remapFile(NativeFile file) throws IOException {
+        Libc.invokeChecked(
+                "mmap",
+                file.path,
+                () -> Libc.mmap(
+                        address, buffer.capacity(), PROT_READ_WRITE, MAP_SHARED | MAP_FIXED, file.descriptor, 0));
     }
 
     /** Returns a new big-endian view of a range. Thread-safe. */

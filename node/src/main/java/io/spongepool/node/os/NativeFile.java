@@ -21,6 +21,10 @@ public final class NativeFile implements AutoCloseable {
     private static final int OWNER_READ_WRITE = 0x180;
     private static final int FALLOC_FL_KEEP_SIZE = 1;
     private static final int FALLOC_FL_PUNCH_HOLE = 2;
+    private static final int SEEK_END = 2;
+    private static final int SEEK_DATA = 3;
+    private static final int SEEK_HOLE = 4;
+    private static final int ENXIO = 6;
 
     final Path path;
     final int descriptor;
@@ -43,6 +47,31 @@ public final class NativeFile implements AutoCloseable {
     /** Opens an existing file for I/O that bypasses the page cache. */
     public static NativeFile openDirect(Path path) throws IOException {
         return new NativeFile(path, O_DIRECT);
+    }
+
+    public long getLength() throws IOException {
+        return seekTo(0, SEEK_END);
+    }
+
+    /** Returns the first offset from {@code offset} on that is not in a hole, or -1. */
+    public long findData(long offset) throws IOException {
+        try {
+            return seekTo(offset, SEEK_DATA);
+        } catch (ErrnoException e) {
+            if (e.getErrno() == ENXIO) {
+                return -1;
+            }
+            throw e;
+        }
+    }
+
+    /** Returns the first offset from {@code offset} on that is in a hole, or the length. */
+    public long findHole(long offset) throws IOException {
+        return seekTo(offset, SEEK_HOLE);
+    }
+
+    private long seekTo(long offset, int whence) throws ErrnoException {
+        return Libc.invokeChecked("lseek", path, () -> Libc.lseek(descriptor, offset, whence));
     }
 
     public void setLength(long length) throws IOException {

@@ -10,6 +10,9 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +30,26 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
 
     private final PeerContext context;
     private final Router router;
+    private final RoutingProtocol routing;
     private final Route route;
     private final Channel channel;
     private final FrameDecoder decoder;
     private final FrameWriter writer;
     private final ReadThrottle throttle;
     private List<PeerMessage> receivedMessages = new ArrayList<>();
-    private @Nullable NodeInfo peer;
+    private @Nullable NodeInfo helloNode;
+    private @Nullable Peer peer;
+    private boolean admitted;
     private @Nullable ChannelFuture goodbyeWrite;
     private boolean goodbyeReceived;
     private @Nullable Throwable failure;
     private int secondsSinceRead;
 
-    Connection(PeerContext context, Router router, Route route, Channel channel) {
+    Connection(PeerContext context, Router router, RoutingProtocol routing, Route route, Channel channel) {
         super(ByteBuf.class);
         this.context = context;
         this.router = router;
+        this.routing = routing;
         this.route = route;
         this.channel = channel;
         decoder = new FrameDecoder(context.allocator, this);
@@ -71,24 +78,55 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
             List<PeerMessage> batch = receivedMessages;
             receivedMessages = new ArrayList<>();
             context.getCounter(Metric.PEER_RECEIVED_MESSAGES_TOTAL).add(batch.size());
-            router.deliverMessages(peer, batch);
+            router.deliverMessages(peer.node(), batch);
         }
     }
 
     @Override
     public void onHello(NodeInfo node, int version) {
         LOG.debug("Connected to {} with protocol version {}", node.address(), version);
-        peer = node;
+        helloNode = node;
         writer.setVersion(version);
         throttle.releaseReservation();
+        if (version >= FrameType.ROUTING.getMinVersion()) {
+            writer.writeIntroduction(routing.createIntroduction(getIpAddress(channel.localAddress())));
+        } else {
+            completeHandshake(new Peer(node, 0), List.of());
+        }
+    }
+
+    @Override
+    public void onRoutingMessage(RoutingMessage message) {
+        throttle.releaseReservation();
+        if (peer != null) {
+            routing.onMessage(route, peer, getIpAddress(channel.localAddress()), message);
+        } else if (helloNode != null && message instanceof RoutingMessage.Introduction introduction) {
+            completeHandshake(new Peer(helloNode, introduction.instanceId()), introduction.ipAddresses());
+        }
+    }
+
+    private void completeHandshake(Peer newPeer, List<InetAddress> ipAddresses) {
+        peer = newPeer;
         context.getCounter(Metric.PEER_OPENED_CONNECTIONS_TOTAL).increment();
-        router.publishRoute(route, node.address());
+        admitted = routing.admitPeer(route, newPeer, getIpAddress(channel.remoteAddress()), ipAddresses);
         route.scheduleWrite();
+    }
+
+    private static InetAddress getIpAddress(SocketAddress socketAddress) {
+        return ((InetSocketAddress) socketAddress).getAddress();
     }
 
     @Override
     public void onMessage(PeerMessage message) {
-        receivedMessages.add(message);
+        if (!admitted || peer == null) {
+            // The reply would go to the other process that has this address.
+            message.release();
+        } else if (message instanceof PeerMessage.LoadReply reply
+                && reply.requestId() == RoutingProtocol.LIVENESS_REQUEST_ID) {
+            routing.onLivenessReply(peer);
+        } else {
+            receivedMessages.add(message);
+        }
         throttle.releaseReservation();
     }
 
@@ -98,7 +136,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         sendGoodbye().addListener(ChannelFutureListener.CLOSE);
     }
 
-    private ChannelFuture sendGoodbye() {
+    ChannelFuture sendGoodbye() {
         if (goodbyeWrite == null) {
             router.withdrawRoute(route);
             secondsSinceRead = 0;

@@ -16,6 +16,8 @@ final class FrameDecoder {
         /** Takes ownership of {@code message}. */
         void onMessage(PeerMessage message);
 
+        void onRoutingMessage(RoutingMessage message);
+
         void onGoodbye();
     }
 
@@ -94,6 +96,7 @@ final class FrameDecoder {
                     phase = Phase.ENDED;
                     listener.onGoodbye();
                 }
+                case ROUTING -> listener.onRoutingMessage(RoutingMessage.readFrom(new MessageDecoder(frame, version)));
                 default -> listener.onMessage(new MessageDecoder(frame, version).decodeMessage());
             }
         } finally {

@@ -20,7 +20,9 @@ enum FrameType {
     SAMPLE_REQUEST,
     SAMPLE_REPLY,
     SUMMARY_REQUEST,
-    SUMMARY_REPLY;
+    SUMMARY_REPLY,
+    /** A {@link RoutingMessage}. */
+    ROUTING;
 
     /** Returns the first protocol version that has this type. */
     int getMinVersion() {

@@ -44,7 +44,14 @@ final class FrameWriter {
     void writeHello() {
         ByteBuf output = context.allocator.directBuffer();
         Preamble.writeTo(output);
-        appendFrame(Frame.encodeHello(context.self), output);
+        appendFrame(Frame.encodeHello(context.getSelf()), output);
+        channel.writeAndFlush(countBytes(output));
+    }
+
+    /** Writes {@code introduction} ahead of the queued frames. Call it before {@link #writeFrames}. */
+    void writeIntroduction(RoutingMessage.Introduction introduction) {
+        ByteBuf output = context.allocator.directBuffer();
+        appendFrame(introduction.encodeFrame(), output);
         channel.writeAndFlush(countBytes(output));
     }
 

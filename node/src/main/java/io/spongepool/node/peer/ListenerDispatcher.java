@@ -1,9 +1,11 @@
 package io.spongepool.node.peer;
 
 import io.spongepool.core.message.PeerListener;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,7 @@ final class ListenerDispatcher {
     private final Executor core;
     private final List<Consumer<PeerListener>> earlyEvents = new ArrayList<>();
     private @Nullable PeerListener listener;
+    private volatile BiConsumer<String, InetAddress> conflictHandler = (address, ipAddress) -> {};
 
     ListenerDispatcher(Executor core) {
         this.core = core;
@@ -23,6 +26,14 @@ final class ListenerDispatcher {
             earlyEvents.forEach(event -> event.accept(newListener));
             earlyEvents.clear();
         });
+    }
+
+    void setConflictHandler(BiConsumer<String, InetAddress> handler) {
+        conflictHandler = handler;
+    }
+
+    void dispatchConflict(String address, InetAddress localIpAddress) {
+        dispatchEvent(unused -> conflictHandler.accept(address, localIpAddress));
     }
 
     void dispatchEvent(Consumer<PeerListener> event) {

@@ -61,7 +61,7 @@ final class MessageDecoder {
 
     private PeerMessage readMessage(Payload payload) {
         return switch (frame.type()) {
-            case HELLO, GOODBYE -> throw new CorruptedFrameException("Unexpected " + frame.type() + " frame");
+            case HELLO, GOODBYE, ROUTING -> throw new CorruptedFrameException("Unexpected " + frame.type() + " frame");
             case PUT ->
                 new PeerMessage.Put(
                         readLong(),
@@ -164,7 +164,7 @@ final class MessageDecoder {
         return readList(PeerMessage.MAX_SEQUENCE_COUNT, this::readLong);
     }
 
-    private <T> List<T> readList(int maxCount, Supplier<T> elementReader) {
+    <T> List<T> readList(int maxCount, Supplier<T> elementReader) {
         int count = checkRange("List length", readInt(), maxCount);
         List<T> elements = new ArrayList<>();
         while (elements.size() < count) {
@@ -173,11 +173,11 @@ final class MessageDecoder {
         return elements;
     }
 
-    private <T> T readEnum(T[] constants) {
+    <T> T readEnum(T[] constants) {
         return constants[checkRange("Enum code", requireBytes(1).readUnsignedByte(), constants.length - 1)];
     }
 
-    private String readString() {
+    String readString() {
         int length = checkRange("String length", requireBytes(Short.BYTES).readUnsignedShort(), MAX_STRING_BYTES);
         return requireBytes(length).readCharSequence(length, UTF_8).toString();
     }
@@ -186,7 +186,7 @@ final class MessageDecoder {
         return requireBytes(1).readBoolean();
     }
 
-    private long readLong() {
+    long readLong() {
         return requireBytes(Long.BYTES).readLong();
     }
 
@@ -201,7 +201,7 @@ final class MessageDecoder {
         return frame.body();
     }
 
-    private <T> T requireEnd(T value) {
+    <T> T requireEnd(T value) {
         if (frame.body().isReadable()) {
             throw new CorruptedFrameException("The body of a " + frame.type() + " frame has "
                     + frame.body().readableBytes() + " trailing bytes");

@@ -152,12 +152,12 @@ final class MessageEncoder {
         output.writeByte(value.ordinal());
     }
 
-    private void writeString(String value) {
+    void writeString(String value) {
         output.writeShort(ByteBufUtil.utf8Bytes(value));
         ByteBufUtil.writeUtf8(output, value);
     }
 
-    private <T> void writeList(List<T> elements, Consumer<T> elementWriter) {
+    <T> void writeList(List<T> elements, Consumer<T> elementWriter) {
         output.writeInt(elements.size());
         elements.forEach(elementWriter);
     }

@@ -3,6 +3,7 @@ package io.spongepool.node.peer;
 import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Metric;
+import java.security.SecureRandom;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -10,18 +11,23 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The budgets and counters that all connections of a node share. Thread-safe. */
 final class PeerContext {
-    final NodeInfo self;
+    final long instanceId = new SecureRandom().nextLong() | 1;
     final PeerSettings settings;
     final ByteBufAllocator allocator;
     final RateLimiter sendLimiter;
     final RateLimiter receiveLimiter;
     final ReceiveBudget receiveBudget = new ReceiveBudget();
+    final AddressBook addressBook = new AddressBook();
+    final LocalAddresses localAddresses;
+    final ReachabilityCheck reachability = new ReachabilityCheck();
     private final Map<Metric, LongAdder> counters = new EnumMap<>(Metric.class);
+    private volatile NodeInfo self;
 
     PeerContext(NodeInfo self, PeerSettings settings, ByteBufAllocator allocator) {
         this.self = self;
         this.settings = settings;
         this.allocator = allocator;
+        localAddresses = new LocalAddresses(settings.bindAddress());
         sendLimiter = new RateLimiter(settings.sendBytesPerSecond());
         receiveLimiter = new RateLimiter(settings.receiveBytesPerSecond());
         for (Metric metric : Metric.values()) {
@@ -35,6 +41,18 @@ final class PeerContext {
         Map<Metric, Long> values = new EnumMap<>(Metric.class);
         counters.forEach((metric, counter) -> values.put(metric, counter.sum()));
         return values;
+    }
+
+    NodeInfo getSelf() {
+        return self;
+    }
+
+    void setSelf(NodeInfo self) {
+        this.self = self;
+    }
+
+    boolean isSeed(String address) {
+        return settings.seeds().contains(address);
     }
 
     LongAdder getCounter(Metric metric) {

@@ -11,13 +11,17 @@ import io.spongepool.core.message.PeerListener;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.port.Network;
 import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.Problem;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The network between nodes, specified in docs/peer-protocol.md. Thread-safe. */
@@ -37,7 +41,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
         this.eventLoops = eventLoops;
         dispatcher = new ListenerDispatcher(core);
         router = new Router(context, dispatcher);
-        connector = new SocketConnector(context, router, eventLoops, credentials);
+        connector = new SocketConnector(context, router, dispatcher, eventLoops, credentials);
         serverChannel = connector.bindServer();
         timeoutTimer = serverChannel.eventLoop().scheduleWithFixedDelay(this::checkTimeouts, 1, 1, TimeUnit.SECONDS);
     }
@@ -71,10 +75,29 @@ public final class PeerNetwork implements Network, AutoCloseable {
         serverChannel.config().setAutoRead(true);
     }
 
+    /**
+     * Sets the handler that the core executor calls when another live node advertises this node's address. It receives
+     * that address and an IP address of this node, and should call {@link #changeIdentity}.
+     */
+    public void setConflictHandler(BiConsumer<String, InetAddress> handler) {
+        dispatcher.setConflictHandler(handler);
+    }
+
+    /** Closes all connections, so that every peer learns {@code self} from a new handshake. */
+    public void changeIdentity(NodeInfo self) {
+        context.setSelf(self);
+        router.failAllRoutes(new IOException("This node has changed its address to " + self.address()));
+    }
+
+    /** Returns the reason why the last peer that tried could not connect to this node. */
+    public Optional<Problem> findReachabilityProblem() {
+        return context.reachability.findProblem();
+    }
+
     @Override
     public void send(String address, PeerMessage message) {
-        if (address.equals(context.self.address())) {
-            router.deliverMessages(context.self, List.of(message));
+        if (address.equals(context.getSelf().address())) {
+            router.deliverMessages(context.getSelf(), List.of(message));
             return;
         }
         Frame frame = Frame.encodeMessage(message);
@@ -100,6 +123,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     /** Advances all timeouts by one second. */
     void checkTimeouts() {
         router.checkTimeouts();
+        connector.routing.checkReachability();
     }
 
     /** Closes all sockets, drops unsent messages and waits for the threads. Do not call it from a core task. */

@@ -2,6 +2,7 @@ package io.spongepool.node.peer;
 
 import io.netty.channel.EventLoop;
 import io.spongepool.core.status.Metric;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,19 @@ final class Route {
     /** The dialed address, or the remote socket address of an inbound connection. */
     final String remoteAddress;
 
+    final boolean outbound;
+
+    /** Completes when the handshake of an outbound connection has ended, with an empty string if it succeeded. */
+    final CompletableFuture<String> dialError = new CompletableFuture<>();
+
+    final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    /** Null until the router has accepted the handshake. */
+    volatile @Nullable Peer peer;
+
+    /** False once no further frame may be queued. Guarded by the router. */
+    boolean writable = true;
+
     /** The key in the routing table; null until an inbound peer's hello. Guarded by the router. */
     @Nullable
     String address;
@@ -22,9 +36,10 @@ final class Route {
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private volatile @Nullable Attachment attachment;
 
-    Route(PeerContext context, String remoteAddress) {
+    Route(PeerContext context, String remoteAddress, boolean outbound) {
         this.queue = new SendQueue(context.getCounter(Metric.PEER_QUEUED_BYTES));
         this.remoteAddress = remoteAddress;
+        this.outbound = outbound;
     }
 
     void attachConnection(Connection connection, EventLoop eventLoop) {
@@ -39,6 +54,10 @@ final class Route {
                 connection.writeFrames();
             });
         }
+    }
+
+    void abortConnection(Throwable cause) {
+        submitAction(connection -> connection.abortConnection(cause));
     }
 
     /** Runs {@code action} on the event loop, if the socket exists. */

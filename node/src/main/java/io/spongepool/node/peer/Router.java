@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -48,11 +49,12 @@ final class Router {
     synchronized boolean offerFrame(String address, Frame frame, ObjLongConsumer<Route> dialer) {
         Route route = routesByAddress.get(address);
         if (route == null) {
-            route = createRoute(address);
+            route = createRoute(address, true);
             if (route == null) {
                 return false;
             }
-            publishRoute(route, address);
+            route.address = address;
+            routesByAddress.put(address, route);
             Long reconnectNanos = reconnectNanosByAddress.remove(address);
             dialer.accept(route, reconnectNanos == null ? 0 : reconnectNanos - System.nanoTime());
         }
@@ -61,27 +63,70 @@ final class Router {
         return queued;
     }
 
+    /** Consumes {@code frame}, and queues it unless the connection is closing or its queue is full. */
+    synchronized void offerFrame(Route route, Frame frame) {
+        if (route.writable && route.queue.offer(frame)) {
+            route.scheduleWrite();
+        } else {
+            frame.release();
+        }
+    }
+
     /** Returns null at the connection limit and after {@link #close}. */
-    synchronized @Nullable Route createRoute(String remoteAddress) {
+    synchronized @Nullable Route createRoute(String remoteAddress, boolean outbound) {
         if (closed || routes.size() >= MAX_CONNECTION_COUNT) {
             return null;
         }
-        Route route = new Route(context, remoteAddress);
+        Route route = new Route(context, remoteAddress, outbound);
         routes.add(route);
         return route;
     }
 
-    /** Directs sends to a route that has no address yet. An older route may be stale, and is left to time out. */
-    synchronized void publishRoute(Route route, String address) {
-        if (route.address == null && !closed) {
+    /**
+     * Directs sends to a route that has no address yet. An older route to the same process may be stale, and is left to
+     * time out. If the current route leads to another process, returns that route and publishes nothing.
+     */
+    synchronized @Nullable Route publishRoute(Route route, Peer peer) {
+        String address = peer.node().address();
+        Route current = routesByAddress.get(address);
+        Peer currentPeer = current == null ? null : current.peer;
+        // A route that was dialed by an alias keeps that alias, so it competes with no other.
+        boolean aliased = route.address != null && !route.address.equals(address);
+        if (!aliased
+                && currentPeer != null
+                && currentPeer.instanceId() != peer.instanceId()
+                && currentPeer.node().address().equals(address)) {
+            route.queue.releaseFrames();
+            return current;
+        }
+        route.peer = peer;
+        if (route.address == null && route.writable && !closed) {
             route.address = address;
             routesByAddress.put(address, route);
         }
+        return null;
     }
 
-    /** Ends sends to {@code route}, and returns whether it was the current route to its address. */
-    synchronized boolean withdrawRoute(Route route) {
-        return routesByAddress.remove(route.address, route);
+    /** Lists the routes of {@code addresses} on which another process answers routing messages. */
+    synchronized List<Route> listEstablishedRoutes(List<String> addresses) {
+        return addresses.stream()
+                .map(routesByAddress::get)
+                .filter(Objects::nonNull)
+                .filter(route -> {
+                    Peer peer = route.peer;
+                    return peer != null && peer.supportsRouting() && peer.instanceId() != context.instanceId;
+                })
+                .toList();
+    }
+
+    synchronized List<String> listAddresses() {
+        return List.copyOf(routesByAddress.keySet());
+    }
+
+    /** Ends sends to {@code route}. */
+    synchronized void withdrawRoute(Route route) {
+        route.writable = false;
+        routesByAddress.remove(route.address, route);
     }
 
     void removeRoute(Route route) {
@@ -90,18 +135,29 @@ final class Router {
             routes.remove(route);
         }
         route.queue.releaseFrames();
+        route.closed.complete(null);
     }
 
     void failRoute(Route route, Throwable cause) {
-        String address;
-        boolean current;
-        boolean loggable;
         synchronized (this) {
             if (!routes.remove(route)) {
                 return;
             }
+            route.writable = false;
+        }
+        detachRoute(route, cause);
+        removeRoute(route);
+    }
+
+    /** Fails the sends to the address of {@code route}, and leaves it open without an address. */
+    void detachRoute(Route route, Throwable cause) {
+        String address;
+        boolean current;
+        boolean loggable;
+        synchronized (this) {
             address = route.address;
-            current = withdrawRoute(route);
+            route.address = null;
+            current = routesByAddress.remove(address, route);
             if (current) {
                 reconnectNanosByAddress.put(address, System.nanoTime() + RECONNECT_DELAY_NANOS);
             }
@@ -109,7 +165,8 @@ final class Router {
                     && loggedFailures.size() < MAX_LOG_LINES_PER_PERIOD
                     && loggedFailures.add(address + " " + cause);
         }
-        removeRoute(route);
+        route.queue.releaseFrames();
+        route.dialError.complete(describeFailure(cause));
         boolean rejected = cause instanceof DecoderException || cause instanceof SSLException;
         context.getCounter(rejected ? Metric.PEER_REJECTED_CONNECTIONS_TOTAL : Metric.PEER_FAILED_CONNECTIONS_TOTAL)
                 .increment();
@@ -122,6 +179,18 @@ final class Router {
         }
         if (current && address != null) {
             dispatcher.dispatchEvent(listener -> listener.onDisconnect(address));
+        }
+    }
+
+    /** Fails all routes, those that are still connecting included. */
+    void failAllRoutes(Throwable cause) {
+        List<Route> openRoutes;
+        synchronized (this) {
+            openRoutes = List.copyOf(routes);
+        }
+        for (Route route : openRoutes) {
+            failRoute(route, cause);
+            route.abortConnection(cause);
         }
     }
 

@@ -4,8 +4,10 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
@@ -15,9 +17,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,8 @@ final class SocketConnector {
     private static final int TCP_USER_TIMEOUT_MILLIS = 5000;
     private static final int RESOLVER_THREAD_COUNT = 4;
 
+    final RoutingProtocol routing;
+
     private final PeerContext context;
     private final Router router;
     private final EventLoopGroup eventLoops;
@@ -39,11 +40,17 @@ final class SocketConnector {
     private final ScheduledThreadPoolExecutor resolver = new ScheduledThreadPoolExecutor(
             RESOLVER_THREAD_COUNT, new DefaultThreadFactory("spongepool-resolver", true));
 
-    SocketConnector(PeerContext context, Router router, EventLoopGroup eventLoops, @Nullable Credentials credentials)
+    SocketConnector(
+            PeerContext context,
+            Router router,
+            ListenerDispatcher dispatcher,
+            EventLoopGroup eventLoops,
+            @Nullable Credentials credentials)
             throws IOException {
         this.context = context;
         this.router = router;
         this.eventLoops = eventLoops;
+        routing = new RoutingProtocol(context, router, this::dialRoute, dispatcher);
         serverTls = credentials == null ? null : credentials.createServerContext();
         clientTls = credentials == null ? null : credentials.createClientContext();
         resolver.setKeepAliveTime(10, TimeUnit.SECONDS);
@@ -60,7 +67,7 @@ final class SocketConnector {
                 .childHandler(new ChannelInitializer<EpollSocketChannel>() {
                     @Override
                     protected void initChannel(EpollSocketChannel channel) {
-                        Route route = router.createRoute(String.valueOf(channel.remoteAddress()));
+                        Route route = router.createRoute(String.valueOf(channel.remoteAddress()), false);
                         if (route == null) {
                             channel.close();
                         } else {
@@ -81,51 +88,45 @@ final class SocketConnector {
 
     /** Does not block: the name is resolved on another thread. */
     void dialRoute(Route route, long delayNanos) {
-        resolver.schedule(
-                () -> {
-                    try {
-                        connectRoute(route, resolveAddress(route.remoteAddress));
-                    } catch (UnknownHostException | RuntimeException e) {
-                        router.failRoute(route, e);
-                    }
-                },
-                delayNanos,
-                TimeUnit.NANOSECONDS);
+        EventLoop eventLoop = eventLoops.next();
+        eventLoop.schedule(() -> connectRoute(route, eventLoop), delayNanos, TimeUnit.NANOSECONDS);
     }
 
-    private static InetSocketAddress resolveAddress(String address) throws UnknownHostException {
-        int colonIndex = address.lastIndexOf(':');
-        if (colonIndex <= 0) {
-            throw new UnknownHostException("Address '" + address + "' does not have the form host:port");
-        }
-        int port = Integer.parseInt(address.substring(colonIndex + 1));
-        return new InetSocketAddress(InetAddress.getByName(address.substring(0, colonIndex)), port);
-    }
-
-    private void connectRoute(Route route, InetSocketAddress target) {
-        ChannelFuture connecting = new Bootstrap()
-                .group(eventLoops)
+    private void connectRoute(Route route, EventLoop eventLoop) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(eventLoop)
                 .channel(EpollSocketChannel.class)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 // An ephemeral port must not keep a restarting node on this machine from listening on it.
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new ChannelInitializer<EpollSocketChannel>() {
+                // Only the attempt that connects first gets a pipeline.
+                .option(ChannelOption.AUTO_READ, false)
+                .handler(new ChannelInboundHandlerAdapter() {
                     @Override
-                    protected void initChannel(EpollSocketChannel channel) {
-                        configureChannel(channel, route, clientTls);
+                    public boolean isSharable() {
+                        return true;
                     }
-                })
-                .connect(target);
-        connecting.addListener(future -> {
-            if (!future.isSuccess()) {
-                router.failRoute(route, future.cause());
-            }
-        });
+                });
+        new Dial(context, route.remoteAddress, bootstrap, eventLoop, () -> routing.sendLookup(route.remoteAddress))
+                .start(resolver)
+                .whenComplete((channel, cause) -> {
+                    if (cause != null) {
+                        router.failRoute(route, cause);
+                        return;
+                    }
+                    Connection connection = configureChannel((EpollSocketChannel) channel, route, clientTls);
+                    if (route.closed.isDone()) {
+                        connection.abortConnection(new IOException("The route was closed"));
+                    } else {
+                        channel.pipeline().fireChannelActive();
+                        channel.config().setAutoRead(true);
+                    }
+                });
     }
 
-    private void configureChannel(EpollSocketChannel channel, Route route, @Nullable SslContext tls) {
-        Connection connection = new Connection(context, router, route, channel);
+    private Connection configureChannel(EpollSocketChannel channel, Route route, @Nullable SslContext tls) {
+        Connection connection = new Connection(context, router, routing, route, channel);
         int sliceBytes = context.sendLimiter.getTransferBytes();
         channel.config()
                 .setAllocator(context.allocator)
@@ -139,8 +140,9 @@ final class SocketConnector {
         if (tls != null) {
             channel.pipeline().addLast(new BulkTlsHandler(tls, context.allocator));
         }
-        channel.pipeline().addLast(connection);
         route.attachConnection(connection, channel.eventLoop());
+        channel.pipeline().addLast(connection);
+        return connection;
     }
 
     void close() {

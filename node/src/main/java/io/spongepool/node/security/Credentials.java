@@ -17,9 +17,14 @@ import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import javax.security.auth.x500.X500Principal;
 
 /** A node's private key and certificate chain, and the certificate authorities (CAs) that it trusts. */
 public final class Credentials {
@@ -74,16 +79,30 @@ public final class Credentials {
                 .map(authority -> new TrustAnchor(authority, null))
                 .collect(Collectors.toSet()));
         parameters.setRevocationEnabled(false);
-        List<X509Certificate> path = chain.stream()
-                .takeWhile(certificate -> !authorities.contains(certificate))
-                .toList();
         CertPathValidator.getInstance("PKIX")
-                .validate(CertificateFactory.getInstance("X.509").generateCertPath(path), parameters);
+                .validate(
+                        CertificateFactory.getInstance("X.509").generateCertPath(listUntrustedCertificates()),
+                        parameters);
     }
 
+    private List<X509Certificate> listUntrustedCertificates() {
+        return chain.stream()
+                .takeWhile(certificate -> !authorities.contains(certificate))
+                .toList();
+    }
+
+    /** Returns the earliest expiry among the node's certificate, its intermediate CAs and the trusted CA above them. */
     @SuppressWarnings("JavaUtilDate") // X509Certificate has no other accessor.
     public Instant getExpiry() {
-        return chain.get(0).getNotAfter().toInstant();
+        List<X509Certificate> path = listUntrustedCertificates();
+        X500Principal issuer = chain.get(Math.max(0, path.size() - 1)).getIssuerX500Principal();
+        // A renewed CA may be trusted beside its previous certificate.
+        Optional<X509Certificate> authority = authorities.stream()
+                .filter(certificate -> certificate.getSubjectX500Principal().equals(issuer))
+                .max(Comparator.comparing(X509Certificate::getNotAfter));
+        return Stream.concat(path.stream(), authority.stream())
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .reduce(chain.get(0).getNotAfter().toInstant(), BinaryOperator.minBy(Comparator.naturalOrder()));
     }
 
     public SslContext createServerContext() throws SSLException {

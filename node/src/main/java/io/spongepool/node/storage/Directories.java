@@ -23,7 +23,8 @@ public final class Directories {
             if (!Files.isDirectory(parent)) {
                 Files.createDirectories(parent);
             }
-            Files.createDirectory(
+            // Unlike createDirectory, this tolerates another thread that creates it too.
+            Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         }
     }

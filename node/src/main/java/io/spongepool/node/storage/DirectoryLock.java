@@ -71,8 +71,7 @@ public final class DirectoryLock implements AutoCloseable {
                     throw new DirectoryInUseException(
                             directory, Files.readString(file).strip());
                 }
-                channel.truncate(channel.write(
-                        StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n")));
+                writeProcessId(channel);
                 Object fileKey = getFileKey(file);
                 CHANNELS_BY_FILE_KEY.put(fileKey, channel);
                 fileKeys.add(fileKey);
@@ -95,6 +94,16 @@ public final class DirectoryLock implements AutoCloseable {
                 }
             }
             fileKeys.clear();
+        }
+    }
+
+    private static void writeProcessId(FileChannel channel) {
+        try {
+            channel.truncate(channel.write(
+                    StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n")));
+        } catch (IOException e) {
+            // The id only serves an error message, so a full file system must not prevent the lock.
+            LOG.debug("Cannot write the process id to a lock file", e);
         }
     }
 

@@ -108,6 +108,16 @@ final class NodeConfigTest {
                 .isEqualTo("127.0.0.1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"10,false,", "100,true,12500000", "25000,false,3125000000", "-1,true,"})
+    void ignoresTheLowSpeedOfAVirtualDevice(String megabits, boolean physical, Long expectedRate) throws IOException {
+        Files.writeString(directory.resolve("speed"), megabits + "\n");
+        if (physical) {
+            Files.createDirectory(directory.resolve("device"));
+        }
+        assertThat(HostProbe.readLinkRate(directory).orElse(null)).isEqualTo(expectedRate);
+    }
+
     @Test
     void rateCapLowersTheLinkRate() throws IOException {
         assertThat(loadConfig("network.send-rate=1 Gbit/s").getLinkBytesPerSecond())

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.node.os.TestMount;
 import io.spongepool.node.os.TmpfsDirectoryFactory;
+import io.spongepool.node.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -89,7 +90,7 @@ class LogQuarantineTest {
     /** Returns the replayed records, and replaces them with the sample records. */
     private List<LogRecord> replayAndRewriteLog() throws IOException {
         List<LogRecord> records = new ArrayList<>();
-        try (MappedMetadataLog log = LogQuarantine.openOrReplaceLog(directory, 0)) {
+        try (MappedMetadataLog log = LogQuarantine.openOrReplaceLog(new MemoryDirectory(directory, List::of), 0)) {
             log.replay(records::add);
             log.compact(ALL_TYPES::forEach);
         }

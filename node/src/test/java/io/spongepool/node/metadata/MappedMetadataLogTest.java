@@ -12,6 +12,7 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.node.os.TestMount;
 import io.spongepool.node.os.TestProcesses;
 import io.spongepool.node.os.TmpfsDirectoryFactory;
+import io.spongepool.node.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -195,7 +196,8 @@ class MappedMetadataLogTest {
         List<LogRecord.ChunkState> members =
                 List.of(new LogRecord.ChunkState(0, 4096, -1, remote), new LogRecord.ChunkState(-1, 4096, -1, remote));
         try (TestMount mount = TestMount.mountTmpfs(directory, 32 << 20);
-                MappedMetadataLog log = MappedMetadataLog.open(directory, stagingBytes)) {
+                MappedMetadataLog log =
+                        MappedMetadataLog.open(new MemoryDirectory(directory, List::of), stagingBytes)) {
             log.replay(record -> {});
             int fileCount = stagingBytes / 4096;
             for (long fileId = 0; fileId < fileCount; fileId++) {
@@ -216,7 +218,7 @@ class MappedMetadataLogTest {
     @Test
     void reportsRecordThatCannotBeAppliedAsCorruption() throws IOException {
         writeSampleLog();
-        try (MappedMetadataLog log = MappedMetadataLog.open(directory, 0)) {
+        try (MappedMetadataLog log = MappedMetadataLog.open(new MemoryDirectory(directory, List::of), 0)) {
             assertThatThrownBy(() -> log.replay(record -> {
                         throw new IllegalStateException("unknown session");
                     }))
@@ -269,7 +271,7 @@ class MappedMetadataLogTest {
             printDuration("third compaction", () -> log.compact(stripes::forEach));
         }
         List<LogRecord> replayed = new ArrayList<>();
-        try (MappedMetadataLog log = MappedMetadataLog.open(directory, 0);
+        try (MappedMetadataLog log = MappedMetadataLog.open(new MemoryDirectory(directory, List::of), 0);
                 InputStream file = Files.newInputStream(directory.resolve("metadata-0"))) {
             printDuration("replay", () -> log.replay(replayed::add));
             int length = ByteBuffer.wrap(file.readNBytes(LogFile.HEADER_BYTES)).getInt(LogFile.COMMIT_OFFSET);
@@ -306,7 +308,7 @@ class MappedMetadataLogTest {
     }
 
     private static MappedMetadataLog openLog(Path directory) throws IOException {
-        MappedMetadataLog log = MappedMetadataLog.open(directory, 0);
+        MappedMetadataLog log = MappedMetadataLog.open(new MemoryDirectory(directory, List::of), 0);
         log.replay(record -> {});
         return log;
     }

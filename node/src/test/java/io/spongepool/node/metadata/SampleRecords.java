@@ -4,6 +4,7 @@ import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.io.IOException;
@@ -62,7 +63,7 @@ final class SampleRecords {
     }
 
     static List<LogRecord> readLog(Path directory) throws IOException {
-        try (MappedMetadataLog log = MappedMetadataLog.open(directory, 0)) {
+        try (MappedMetadataLog log = MappedMetadataLog.open(new MemoryDirectory(directory, List::of), 0)) {
             List<LogRecord> records = new ArrayList<>();
             log.replay(records::add);
             return records;

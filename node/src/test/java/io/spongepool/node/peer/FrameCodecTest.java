@@ -194,6 +194,9 @@ class FrameCodecTest {
             }
 
             @Override
+            public void onRoutingMessage(RoutingMessage message) {}
+
+            @Override
             public void onGoodbye() {}
         });
         try {

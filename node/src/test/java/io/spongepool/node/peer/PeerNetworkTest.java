@@ -80,14 +80,9 @@ class PeerNetworkTest {
     }
 
     @Test
-    void deliversToSelfAndToAliases() throws Exception {
+    void deliversToSelf() throws Exception {
         TestPeer sender = startPeer(credentials);
-        for (TestPeer receiver : List.of(sender, startPeer(credentials))) {
-            for (String host : List.of("127.0.0.1:", "localhost:")) {
-                sender.network.send(host + receiver.settings.bindAddress().getPort(), PROBE);
-                assertThat(receiver.takeDelivery()).isEqualTo(new TestPeer.Delivery(sender.node, PROBE));
-            }
-        }
+        assertDelivery(sender, sender);
     }
 
     @Test
@@ -308,6 +303,8 @@ class PeerNetworkTest {
         resources.add(socket);
         socket.setSoTimeout(30_000);
         socket.connect(peer.settings.bindAddress());
+        // A mock peer supports only protocol version 1, whose handshake ends with the hello.
+        stream[Preamble.BYTES - 1] = 1;
         socket.getOutputStream().write(stream);
         return socket;
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -33,9 +34,13 @@ final class TestPeer implements PeerListener, AutoCloseable {
             (sender, message) -> deliveries.add(new Delivery(sender, message));
 
     TestPeer(PeerSettings settings, Credentials credentials, NodeAllocator allocator) throws IOException {
+        this("127.0.0.1:" + settings.bindAddress().getPort(), settings, credentials, allocator);
+    }
+
+    TestPeer(String address, PeerSettings settings, Credentials credentials, NodeAllocator allocator)
+            throws IOException {
         this.settings = settings;
-        int port = settings.bindAddress().getPort();
-        node = new NodeInfo("127.0.0.1:" + port, "machine-" + port, "/rack");
+        node = new NodeInfo(address, "machine-" + address, "/rack");
         network = PeerNetwork.bind(node, settings, credentials, allocator, core);
         network.start(this);
     }
@@ -43,7 +48,12 @@ final class TestPeer implements PeerListener, AutoCloseable {
     static PeerSettings createSettings(long sendRate, long receiveRate, boolean compression) throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return new PeerSettings(
-                    (InetSocketAddress) socket.getLocalSocketAddress(), 0, sendRate, receiveRate, compression);
+                    (InetSocketAddress) socket.getLocalSocketAddress(),
+                    List.of(),
+                    0,
+                    sendRate,
+                    receiveRate,
+                    compression);
         }
     }
 

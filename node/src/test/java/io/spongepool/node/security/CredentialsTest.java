@@ -4,13 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CredentialsTest {
     @TempDir
@@ -69,6 +84,42 @@ class CredentialsTest {
         assertThatIOException()
                 .isThrownBy(() -> CredentialFiles.finishRotation(directory))
                 .withMessageContaining("not activated");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900,800,5", "900,5,700", "5,800,700"})
+    void expiresWithTheFirstCertificateOfTheChain(int rootDays, int intermediateDays, int nodeDays) throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(256);
+        KeyPair keys = generator.generateKeyPair();
+        PemFile.writeFile(
+                directory.resolve("trusted.pem"),
+                null,
+                List.of(
+                        createCertificate("CN=unrelated", "CN=unrelated", 1, keys),
+                        createCertificate("CN=root", "CN=root", rootDays, keys)));
+        PemFile.writeFile(
+                nodeFile,
+                keys.getPrivate(),
+                List.of(
+                        createCertificate("CN=intermediate", "CN=node", nodeDays, keys),
+                        createCertificate("CN=root", "CN=intermediate", intermediateDays, keys)));
+        assertThat(Duration.between(Instant.now(), Credentials.load(directory).getExpiry()))
+                .isBetween(Duration.ofDays(4), Duration.ofDays(5));
+    }
+
+    private static X509Certificate createCertificate(String issuer, String subject, int validDays, KeyPair keys)
+            throws Exception {
+        return new JcaX509CertificateConverter()
+                .getCertificate(new JcaX509v3CertificateBuilder(
+                                new X500Name(issuer),
+                                BigInteger.ONE,
+                                Date.from(Instant.EPOCH),
+                                Date.from(Instant.now().plus(Duration.ofDays(validDays))),
+                                new X500Name(subject),
+                                keys.getPublic())
+                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
+                        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
     }
 
     private void assertLoadFails(String expectedMessage) {

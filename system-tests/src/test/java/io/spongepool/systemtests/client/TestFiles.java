@@ -11,15 +11,15 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** Writes and verifies incompressible file contents that are a function of a seed and the position. */
-final class TestFiles {
-    static final int MIB = 1 << 20;
+public final class TestFiles {
+    public static final int MIB = 1 << 20;
 
     /** Not a multiple of the block size. */
     private static final int STEP_BYTES = 100_003;
 
     private TestFiles() {}
 
-    static byte[] generateBytes(long seed, long position, int length) {
+    public static byte[] generateBytes(long seed, long position, int length) {
         int skippedBytes = (int) (position % Long.BYTES);
         ByteBuffer words = ByteBuffer.allocate(length + 2 * Long.BYTES);
         for (long wordIndex = position / Long.BYTES; words.remaining() >= Long.BYTES; wordIndex++) {
@@ -28,7 +28,7 @@ final class TestFiles {
         return Arrays.copyOfRange(words.array(), skippedBytes, skippedBytes + length);
     }
 
-    static SpillFile writeFile(SpillSession session, long seed, long length) throws IOException {
+    public static SpillFile writeFile(SpillSession session, long seed, long length) throws IOException {
         SpillFile file = session.createFile();
         try (SpillOutputStream output = file.openOutputStream()) {
             writeRange(output, seed, 0, length);
@@ -36,13 +36,14 @@ final class TestFiles {
         return file;
     }
 
-    static void writeRange(OutputStream output, long seed, long startPosition, long endPosition) throws IOException {
+    public static void writeRange(OutputStream output, long seed, long startPosition, long endPosition)
+            throws IOException {
         for (long position = startPosition; position < endPosition; position += STEP_BYTES) {
             output.write(generateBytes(seed, position, (int) Math.min(STEP_BYTES, endPosition - position)));
         }
     }
 
-    static void verifyFile(SpillFile file, long seed, long expectedLength) throws IOException {
+    public static void verifyFile(SpillFile file, long seed, long expectedLength) throws IOException {
         try (SpillInputStream input = file.openInputStream()) {
             verifyNextBytes(input, seed, expectedLength);
             if (input.read() != -1 || file.length() != expectedLength) {
@@ -51,7 +52,7 @@ final class TestFiles {
         }
     }
 
-    static void verifyNextBytes(SpillInputStream input, long seed, long count) throws IOException {
+    public static void verifyNextBytes(SpillInputStream input, long seed, long count) throws IOException {
         long endPosition = input.getPosition() + count;
         for (long position = input.getPosition(); position < endPosition; position += STEP_BYTES) {
             byte[] actual = new byte[(int) Math.min(STEP_BYTES, endPosition - position)];

@@ -6,10 +6,10 @@ import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 
 /** Skips fault tests on machines without their tools or privileges, which root in a container may also lack. */
-final class Prerequisites {
+public final class Prerequisites {
     private Prerequisites() {}
 
-    static void assumeScriptSucceeds(String script) {
+    public static void assumeScriptSucceeds(String script) {
         try {
             Commands.runCommand("sh", "-ec", script);
         } catch (IOException e) {

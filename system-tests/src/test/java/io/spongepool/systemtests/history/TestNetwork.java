@@ -12,15 +12,15 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 
 /** A network namespace for each node, joined by a bridge in a further one. The host's network is not touched. */
-final class TestNetwork implements AutoCloseable {
+public final class TestNetwork implements AutoCloseable {
     private final String prefix = "history-" + UUID.randomUUID() + "-";
     private final List<String> namespaces = new ArrayList<>();
 
-    static String getHost(int nodeIndex) {
+    public static String getHost(int nodeIndex) {
         return "192.0.2." + (nodeIndex + 1);
     }
 
-    void createNamespaces(ClusterBuilder builder, int nodeCount) throws IOException {
+    public void createNamespaces(ClusterBuilder builder, int nodeCount) throws IOException {
         Prerequisites.assumeScriptSucceeds("unshare --net ip link; unshare --net nft list tables");
         String bridgeNamespace = addNamespace("bridge");
         runShell(bridgeNamespace, "ip link add bridge0 up type bridge");
@@ -33,13 +33,16 @@ final class TestNetwork implements AutoCloseable {
             runShell(
                     namespace,
                     "ip link set lo up; ip link set eth0 up; ip address add %s/24 dev eth0".formatted(getHost(index)));
-            builder.setting(index, "node.host", getHost(index))
-                    .commandPrefix(index, List.of("nsenter", "--net=/run/netns/" + namespace));
+            builder.setting(index, "node.host", getHost(index)).commandPrefix(index, getCommandPrefix(index));
         }
     }
 
+    public List<String> getCommandPrefix(int nodeIndex) {
+        return List.of("nsenter", "--net=/run/netns/" + prefix + nodeIndex);
+    }
+
     /** Drops the node's TCP packets that satisfy the nftables expression {@code match} at each of the hooks. */
-    void dropPackets(int nodeIndex, String match, String... hooks) throws IOException {
+    public void dropPackets(int nodeIndex, String match, String... hooks) throws IOException {
         String chains = Arrays.stream(hooks)
                 .map(hook -> "chain %s { type filter hook %s priority 0; meta l4proto tcp %s counter drop; };"
                         .formatted(hook, hook, match))
@@ -47,7 +50,7 @@ final class TestNetwork implements AutoCloseable {
         runShell(prefix + nodeIndex, "nft 'table inet fault { " + chains + " }'");
     }
 
-    void removeFilter(int nodeIndex) throws IOException {
+    public void removeFilter(int nodeIndex) throws IOException {
         assertThat(runShell(prefix + nodeIndex, "nft list table inet fault; nft delete table inet fault"))
                 .containsPattern("counter packets [1-9]");
     }

@@ -14,7 +14,6 @@ import io.spongepool.node.storage.PinTable;
 import io.spongepool.node.storage.payload.PayloadWorkers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,8 +44,8 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
         this.core = core;
     }
 
-    /** Opens the store in the tmpfs directory {@code memoryDirectory}, whose contents outlive the process. */
-    public static MappedMemoryStore openLocal(Path memoryDirectory, Executor workers, Executor core)
+    /** Opens the store in {@code memoryDirectory}, whose contents outlive the process. */
+    public static MappedMemoryStore openLocal(MemoryDirectory memoryDirectory, Executor workers, Executor core)
             throws IOException {
         return new MappedMemoryStore(new TmpfsSegmentSource(memoryDirectory), IDLE_INTERVAL, workers, workers, core);
     }
@@ -139,7 +138,7 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     }
 
     private void copyAndRelease(Payload data, long address) {
-        ((CopyablePayload) data).copyTo(segments.slice(address, data.length()));
+        segments.writeRange(address, data.length(), ((CopyablePayload) data)::copyTo);
         data.release();
     }
 

@@ -12,6 +12,15 @@ public interface SegmentSource {
     interface Segment {
         MemoryMapping getMapping();
 
+        /** Runs {@code write}, which changes the content of the mapping. */
+        default void runWrite(Runnable write) {
+            write.run();
+        }
+
+        default void unmapSegment() {
+            getMapping().close();
+        }
+
         /** Backs a range with pages, so that no later access to it faults. Its contents are lost. */
         void populateRange(int offset, int length) throws IOException;
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,11 @@ final class SegmentTable {
         return getEntry(address).segment.getMapping().slice(getOffset(address), length);
     }
 
+    /** Lets {@code writer} fill a resident range. Blocks while the segment's file moves. */
+    void writeRange(long address, int length, Consumer<ByteBuffer> writer) {
+        getEntry(address).segment.runWrite(() -> writer.accept(slice(address, length)));
+    }
+
     /** Makes a block resident. After a failure none of it is. */
     void populateBlock(long address, int length) throws IOException {
         Entry entry;
@@ -67,7 +73,7 @@ final class SegmentTable {
             entry.residentBytes -= length;
             if (entry.residentBytes == 0) {
                 entries.remove(getIndex(address));
-                entry.segment.getMapping().close();
+                entry.segment.unmapSegment();
                 try {
                     source.deleteSegment(getIndex(address));
                 } catch (IOException e) {
@@ -79,7 +85,7 @@ final class SegmentTable {
 
     /** Unmaps all segments and keeps their files. */
     synchronized void unmapSegments() {
-        entries.values().forEach(entry -> entry.segment.getMapping().close());
+        entries.values().forEach(entry -> entry.segment.unmapSegment());
         entries.clear();
     }
 

@@ -15,7 +15,10 @@ public final class TmpfsReserve {
 
     public TmpfsReserve(Path directory) throws IOException {
         this.directory = directory;
-        this.fileStore = Files.getFileStore(directory);
+        // The parent is still there when the directory has been removed.
+        FileStore store = Files.getFileStore(directory);
+        FileStore parentStore = Files.getFileStore(directory.resolve("..").toRealPath());
+        this.fileStore = parentStore.equals(store) ? parentStore : store;
         this.reserveBytes = Math.min(MAX_RESERVE_BYTES, fileStore.getTotalSpace() / 16);
     }
 

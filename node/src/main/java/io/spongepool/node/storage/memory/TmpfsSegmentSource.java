@@ -15,33 +15,32 @@ public final class TmpfsSegmentSource implements SegmentSource {
     private static final String FILE_PREFIX = "segment-";
     private static final Path ZERO_DEVICE = Path.of("/dev/zero");
 
-    private final Path directory;
-    private final TmpfsReserve reserve;
+    private final MemoryDirectory directory;
     private final AtomicLong populatingBytes = new AtomicLong();
 
-    public TmpfsSegmentSource(Path directory) throws IOException {
-        Directories.createPrivateDirectory(directory);
+    TmpfsSegmentSource(MemoryDirectory directory) {
         this.directory = directory;
-        this.reserve = new TmpfsReserve(directory);
     }
 
     @Override
     public Segment createSegment(long index) throws IOException {
-        deleteSegment(index);
-        try (NativeFile file = NativeFile.create(getPath(index))) {
+        MappedFile file = directory.createFile(getPath(index), SEGMENT_BYTES, true);
+        try {
             file.setLength(SEGMENT_BYTES);
-            return new FileSegment(file);
+        } catch (IOException e) {
+            file.close();
+            throw e;
         }
+        return new FileSegment(file);
     }
 
     @Override
     public Map<Long, Segment> openExistingSegments() throws IOException {
         Map<Long, Segment> segments = new HashMap<>();
-        for (long index : Directories.listFileNumbers(directory, FILE_PREFIX)) {
-            if (index <= Integer.MAX_VALUE && Files.size(getPath(index)) == SEGMENT_BYTES) {
-                try (NativeFile file = NativeFile.open(getPath(index))) {
-                    segments.put(index, new FileSegment(file));
-                }
+        for (long index : Directories.listFileNumbers(directory.getPath(), FILE_PREFIX)) {
+            Path path = getPath(index);
+            if (index <= Integer.MAX_VALUE && Files.exists(path) && Files.size(path) == SEGMENT_BYTES) {
+                segments.put(index, new FileSegment(directory.openFile(path, SEGMENT_BYTES, true)));
             } else {
                 deleteSegment(index);
             }
@@ -51,18 +50,30 @@ public final class TmpfsSegmentSource implements SegmentSource {
 
     @Override
     public void deleteSegment(long index) throws IOException {
-        Files.deleteIfExists(getPath(index));
+        directory.deleteFile(getPath(index));
     }
 
     private Path getPath(long index) {
-        return directory.resolve(FILE_PREFIX + index);
+        return directory.getPath().resolve(FILE_PREFIX + index);
     }
 
     private final class FileSegment implements Segment {
+        private final MappedFile file;
         private final MemoryMapping mapping;
 
-        FileSegment(NativeFile file) throws IOException {
-            mapping = MemoryMapping.mapFile(file, SEGMENT_BYTES);
+        FileSegment(MappedFile file) {
+            this.file = file;
+            mapping = file.getMapping();
+        }
+
+        @Override
+        public void runWrite(Runnable write) {
+            file.runWrite(write);
+        }
+
+        @Override
+        public void unmapSegment() {
+            file.close();
         }
 
         @Override
@@ -78,8 +89,12 @@ public final class TmpfsSegmentSource implements SegmentSource {
         public void populateRange(int offset, int length) throws IOException {
             long requestedBytes = populatingBytes.addAndGet(length);
             try {
-                reserve.checkSegmentSpace(requestedBytes);
-                fillWithZeros(offset, length);
+                file.runAllocation(backing -> {
+                    if (!backing.isOnDisk()) {
+                        directory.getReserve().checkSegmentSpace(requestedBytes);
+                    }
+                    fillWithZeros(offset, length);
+                });
             } finally {
                 populatingBytes.addAndGet(-length);
             }
@@ -89,13 +104,14 @@ public final class TmpfsSegmentSource implements SegmentSource {
             try (NativeFile zeros = NativeFile.open(ZERO_DEVICE)) {
                 zeros.readFully(mapping.slice(offset, length), 0);
             } catch (IOException e) {
-                throw new IOException("the file system of " + directory + " supplied no pages: " + e.getMessage(), e);
+                throw new IOException(
+                        "the file system of " + directory.getPath() + " supplied no pages: " + e.getMessage(), e);
             }
         }
 
         @Override
         public void releaseRange(int offset, int length) {
-            mapping.adviseRange(offset, length, MemoryMapping.Advice.REMOVE);
+            file.runWrite(() -> mapping.adviseRange(offset, length, MemoryMapping.Advice.REMOVE));
         }
     }
 }

@@ -138,7 +138,7 @@ class MappedMemoryStoreTest {
         List<Chunk> restored = chunks.subList(0, 30);
         store.close();
 
-        store = MappedMemoryStore.openLocal(directory, driver.workers, driver.core);
+        store = MappedMemoryStore.openLocal(new MemoryDirectory(directory, List::of), driver.workers, driver.core);
         assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), chunk.getCapacity()));
         assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), chunk.getCapacity()));
         assertThat(store.restore(1L << 40, MIB)).isFalse();
@@ -174,7 +174,8 @@ class MappedMemoryStoreTest {
 
     @Test
     void reportsPageFaultFailureAsException() throws IOException {
-        SegmentSource.Segment segment = new TmpfsSegmentSource(directory).createSegment(0);
+        SegmentSource.Segment segment =
+                new TmpfsSegmentSource(new MemoryDirectory(directory, List::of)).createSegment(0);
         // A fault beyond the end of the file fails in the same way as one that loses the race for the last free page.
         try (NativeFile file = NativeFile.open(directory.resolve("segment-0"))) {
             file.setLength(MIB);
@@ -187,7 +188,9 @@ class MappedMemoryStoreTest {
     }
 
     private void openStore(boolean lent, Duration idleInterval) throws IOException {
-        SegmentSource source = lent ? index -> new AnonymousSegment() : new TmpfsSegmentSource(directory);
+        SegmentSource source = lent
+                ? index -> new AnonymousSegment()
+                : new TmpfsSegmentSource(new MemoryDirectory(directory, List::of));
         store = new MappedMemoryStore(source, idleInterval, driver.workers, driver.workers, driver.core);
         store.finishRestore();
     }

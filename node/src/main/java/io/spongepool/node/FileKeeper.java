@@ -1,0 +1,113 @@
+package io.spongepool.node;
+
+import io.spongepool.core.status.Problem;
+import io.spongepool.node.admin.DisplayText;
+import io.spongepool.node.config.Settings;
+import io.spongepool.node.storage.memory.MemoryDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recreates the node's files after another program has removed them, as systemd-logind and tmpfs cleaners do. It polls,
+ * because a user's inotify instances are limited and an unmount has to be noticed too.
+ */
+final class FileKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(FileKeeper.class);
+
+    /** A node that is killed within this time of a removal loses its sessions. */
+    private static final long INTERVAL_MILLIS = 250;
+
+    private static final long SETTLE_MILLIS = 30;
+    private static final long STOP_TIMEOUT_MILLIS = 10_000;
+
+    /** Recreates what is missing, and is cheap if nothing is. */
+    interface Restorer {
+        void restoreFiles() throws IOException;
+    }
+
+    private final MemoryDirectory memoryDirectory;
+    private final List<Restorer> restorers = new ArrayList<>();
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final Thread thread = new Thread(this::pollFiles, "spongepool-files");
+    private volatile @Nullable Problem failure;
+
+    FileKeeper(MemoryDirectory memoryDirectory, List<Restorer> otherRestorers) {
+        this.memoryDirectory = memoryDirectory;
+        restorers.add(memoryDirectory::restoreFiles);
+        restorers.addAll(otherRestorers);
+    }
+
+    void start() {
+        thread.start();
+        // A disk can hang.
+        new Thread(memoryDirectory::deleteOrphans, "spongepool-orphans").start();
+    }
+
+    /** Restores the files a last time, for the next process. */
+    void stop() throws InterruptedException {
+        stopSignal.countDown();
+        thread.join(STOP_TIMEOUT_MILLIS);
+    }
+
+    List<Problem> listProblems() {
+        Problem problem = failure;
+        if (problem != null) {
+            return List.of(problem);
+        }
+        return memoryDirectory.hasFilesOnDisk()
+                ? List.of(Problem.createWarning(
+                        "Tmpfs full",
+                        "The tmpfs of " + Settings.MEMORY_DIRECTORY + " " + memoryDirectory.getPath()
+                                + " has no room, so staging or the metadata log is on a disk"))
+                : List.of();
+    }
+
+    private void pollFiles() {
+        try {
+            for (boolean stopped = false; !stopped; ) {
+                stopped = stopSignal.await(INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                waitForRunningRemoval();
+                restoreAll();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A recursive removal would fail if files reappeared before it has ended. */
+    private void waitForRunningRemoval() throws InterruptedException {
+        long modifiedMillis = memoryDirectory.getPath().toFile().lastModified();
+        if (Math.abs(System.currentTimeMillis() - modifiedMillis) < SETTLE_MILLIS) {
+            Thread.sleep(SETTLE_MILLIS);
+        }
+    }
+
+    private void restoreAll() {
+        if (failure == null && !Files.isDirectory(memoryDirectory.getPath())) {
+            LOG.warn("{} was removed; recreating it", memoryDirectory.getPath());
+        }
+        Problem problem = null;
+        for (Restorer restorer : restorers) {
+            try {
+                restorer.restoreFiles();
+            } catch (IOException e) {
+                problem = problem != null
+                        ? problem
+                        : Problem.createCritical(
+                                "Files removed",
+                                "Cannot recreate a removed file of the node: " + DisplayText.describeError(e));
+            }
+        }
+        if (problem != null && failure == null) {
+            LOG.warn("{}", problem.message());
+        }
+        failure = problem;
+    }
+}

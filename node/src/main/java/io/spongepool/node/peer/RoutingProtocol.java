@@ -1,0 +1,182 @@
+package io.spongepool.node.peer;
+
+import io.spongepool.core.message.PeerMessage;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
+
+/** Decides which connection serves an advertised address, and answers routing messages. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // The callbacks only queue frames or close connections.
+final class RoutingProtocol {
+    /** The request ids of the state machines are never negative. */
+    static final long LIVENESS_REQUEST_ID = -1;
+
+    private static final int LIVENESS_TIMEOUT_SECONDS = 5;
+
+    private final PeerContext context;
+    private final Router router;
+    private final ObjLongConsumer<Route> dialer;
+    private final ListenerDispatcher dispatcher;
+    private final Map<Peer, CompletableFuture<Boolean>> livenessProbes = new ConcurrentHashMap<>();
+
+    RoutingProtocol(PeerContext context, Router router, ObjLongConsumer<Route> dialer, ListenerDispatcher dispatcher) {
+        this.context = context;
+        this.router = router;
+        this.dialer = dialer;
+        this.dispatcher = dispatcher;
+    }
+
+    /** Lists {@code localIpAddress}, that of the connection, first. */
+    RoutingMessage.Introduction createIntroduction(InetAddress localIpAddress) {
+        List<InetAddress> ipAddresses = context.localAddresses.listIpAddresses();
+        return new RoutingMessage.Introduction(
+                context.instanceId,
+                Stream.concat(Stream.of(localIpAddress).filter(ipAddresses::contains), ipAddresses.stream())
+                        .distinct()
+                        .limit(RoutingMessage.MAX_IP_ADDRESS_COUNT - 1)
+                        .toList());
+    }
+
+    /** Ends the handshake of {@code route}, and returns whether its messages may be delivered. */
+    boolean admitPeer(Route route, Peer peer, InetAddress remoteIpAddress, List<InetAddress> ipAddresses) {
+        String address = peer.node().address();
+        boolean ownProcess = peer.instanceId() == context.instanceId;
+        if (route.outbound) {
+            verifyDialedPeer(route, address, remoteIpAddress);
+        } else if (!ownProcess && address.equals(context.getSelf().address())) {
+            rejectDuplicate(route, peer);
+            return false;
+        }
+        Route incumbent = router.publishRoute(route, peer);
+        if (incumbent != null) {
+            resolveConflict(incumbent, route, peer);
+            return false;
+        }
+        context.addressBook.putIpAddresses(address, Stream.concat(ipAddresses.stream(), Stream.of(remoteIpAddress)));
+        if (!route.outbound && !ownProcess && !remoteIpAddress.isLoopbackAddress()) {
+            context.reachability.recordSuccess();
+        }
+        route.dialError.complete("");
+        return true;
+    }
+
+    void onLivenessReply(Peer peer) {
+        CompletableFuture<Boolean> probe = livenessProbes.get(peer);
+        if (probe != null) {
+            probe.complete(true);
+        }
+    }
+
+    void onMessage(Route route, Peer peer, InetAddress localIpAddress, RoutingMessage message) {
+        if (message instanceof RoutingMessage.LookupRequest request) {
+            List<InetAddress> ipAddresses = context.addressBook.getIpAddresses(request.address());
+            if (!ipAddresses.isEmpty()) {
+                router.offerFrame(route, new RoutingMessage.LookupReply(request.address(), ipAddresses).encodeFrame());
+            }
+        } else if (message instanceof RoutingMessage.LookupReply reply) {
+            context.addressBook.putIpAddresses(reply.address(), reply.ipAddresses().stream());
+        } else if (message instanceof RoutingMessage.DialRequest) {
+            dialBack(route, peer);
+        } else if (message instanceof RoutingMessage.DialReply reply) {
+            if (reply.error().isEmpty()) {
+                context.reachability.recordSuccess();
+            } else {
+                context.reachability.recordFailure(peer.node().address(), reply.error());
+            }
+        } else if (message instanceof RoutingMessage.AddressConflict conflict) {
+            InetAddress ipAddress = createIntroduction(localIpAddress).ipAddresses().stream()
+                    .findFirst()
+                    .orElse(localIpAddress);
+            dispatcher.dispatchConflict(conflict.address(), ipAddress);
+        }
+    }
+
+    /** Asks the connected seeds for the IP addresses of {@code address}, and returns whether there were any. */
+    boolean sendLookup(String address) {
+        List<Route> seedRoutes = router.listEstablishedRoutes(context.settings.seeds());
+        seedRoutes.forEach(route -> router.offerFrame(route, new RoutingMessage.LookupRequest(address).encodeFrame()));
+        return !seedRoutes.isEmpty();
+    }
+
+    /** Called once a second. */
+    void checkReachability() {
+        if (!context.settings.seeds().isEmpty() && context.reachability.countDown()) {
+            List<Route> routes = router.listEstablishedRoutes(router.listAddresses());
+            if (!routes.isEmpty()) {
+                context.reachability.recordRequest();
+                router.offerFrame(
+                        routes.get(ThreadLocalRandom.current().nextInt(routes.size())),
+                        new RoutingMessage.DialRequest().encodeFrame());
+            }
+        }
+    }
+
+    /**
+     * Only a seed may be an alias. The connection to an unexpected node stays open for that node, which has already
+     * directed its own sends to it.
+     */
+    private void verifyDialedPeer(Route route, String actualAddress, InetAddress ipAddress) {
+        boolean matched = actualAddress.equals(route.remoteAddress);
+        context.addressBook.recordMatch(route.remoteAddress, ipAddress, matched || context.isSeed(route.remoteAddress));
+        if (!matched && !context.isSeed(route.remoteAddress)) {
+            router.detachRoute(
+                    route, new IOException("Node " + actualAddress + " answered at " + ipAddress.getHostAddress()));
+        }
+    }
+
+    private void dialBack(Route requestRoute, Peer peer) {
+        Route route = router.createRoute(peer.node().address(), true);
+        if (route != null) {
+            route.dialError.thenAccept(
+                    error -> router.offerFrame(requestRoute, new RoutingMessage.DialReply(error).encodeFrame()));
+            dialer.accept(route, 0);
+        }
+    }
+
+    /** Two processes advertise one address: either the incumbent's host has gone, or the challenger is a duplicate. */
+    private void resolveConflict(Route incumbent, Route challenger, Peer challengerPeer) {
+        Peer incumbentPeer = Objects.requireNonNull(incumbent.peer);
+        CompletableFuture<Boolean> probe = livenessProbes.computeIfAbsent(incumbentPeer, unused -> {
+            CompletableFuture<Boolean> alive = new CompletableFuture<>();
+            incumbent.closed.thenRun(() -> alive.complete(false));
+            return alive.completeOnTimeout(false, LIVENESS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        });
+        router.offerFrame(incumbent, Frame.encodeMessage(new PeerMessage.Probe(LIVENESS_REQUEST_ID)));
+        probe.thenAccept(alive -> {
+            livenessProbes.remove(incumbentPeer, probe);
+            if (!alive) {
+                incumbent.abortConnection(new IOException("Another process has taken over its address"));
+                // Its messages were dropped, so its requests should fail now. It reconnects.
+                challenger.abortConnection(new IOException("The address was still in use by a previous connection"));
+                return;
+            }
+            if (!challengerPeer.supportsRouting()) {
+                // A node of protocol version 1 cannot change its address.
+                sendConflict(incumbent, incumbentPeer);
+            }
+            rejectDuplicate(challenger, challengerPeer);
+        });
+    }
+
+    private void rejectDuplicate(Route route, Peer peer) {
+        if (peer.supportsRouting()) {
+            sendConflict(route, peer);
+            route.submitAction(Connection::sendGoodbye);
+        } else {
+            route.abortConnection(new IOException(
+                    "Another node also has the address " + peer.node().address() + "; set node.host on one of them"));
+        }
+    }
+
+    private void sendConflict(Route route, Peer peer) {
+        router.offerFrame(route, new RoutingMessage.AddressConflict(peer.node().address()).encodeFrame());
+    }
+}

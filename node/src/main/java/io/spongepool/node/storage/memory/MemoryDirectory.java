@@ -1,0 +1,218 @@
+package io.spongepool.node.storage.memory;
+
+import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.storage.Directories;
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tmpfs directory whose files outlive the process. Other programs can remove them or fill the tmpfs, so a removed
+ * file is written again from its mapping, and a file that cannot grow moves to a disk and leaves a symbolic link. The
+ * page cache of that disk outlives the process too. See journal/host-faults.md. Thread-safe.
+ */
+public final class MemoryDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(MemoryDirectory.class);
+    private static final String OVERFLOW_PREFIX = "overflow-";
+    private static final String TEMPORARY_SUFFIX = ".moving";
+
+    /** Fills a new file. */
+    interface ContentWriter {
+        void writeContent(NativeFile target) throws IOException;
+    }
+
+    private final Path path;
+    private final Supplier<List<Path>> diskDirectories;
+    private final TmpfsReserve reserve;
+    private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
+    private final String ownOverflowPrefix = OVERFLOW_PREFIX + Integer.toHexString(new SecureRandom().nextInt()) + "-";
+    private final AtomicLong overflowCount = new AtomicLong();
+
+    /** The names of the previous process's files on disk that are still linked. */
+    private final Set<Path> inheritedNames = new HashSet<>();
+
+    /** {@code diskDirectories} lists the working disk directories, and must not block. */
+    public MemoryDirectory(Path path, Supplier<List<Path>> diskDirectories) throws IOException {
+        Directories.createPrivateDirectory(path);
+        this.path = path;
+        this.diskDirectories = diskDirectories;
+        reserve = new TmpfsReserve(path);
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+            for (Path entry : entries) {
+                if (entry.toString().endsWith(TEMPORARY_SUFFIX)) {
+                    Files.delete(entry);
+                } else if (Files.isSymbolicLink(entry)) {
+                    inheritedNames.add(Files.readSymbolicLink(entry).getFileName());
+                }
+            }
+        }
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Maps the first {@code mappedBytes} of an existing file, which may be shorter. */
+    public MappedFile openFile(Path file, int mappedBytes, boolean sparse) throws IOException {
+        boolean onDisk = Files.isSymbolicLink(file);
+        Path target = onDisk ? Files.readSymbolicLink(file) : file;
+        Object fileKey = BackingFile.readFileKey(target);
+        return registerFile(
+                file, new BackingFile(NativeFile.open(target), target, fileKey, onDisk), mappedBytes, sparse);
+    }
+
+    /** Replaces {@code file} with an empty one, and maps it. */
+    public MappedFile createFile(Path file, int mappedBytes, boolean sparse) throws IOException {
+        BackingFile backing;
+        try {
+            deleteFile(file);
+            backing = createOnTmpfs(file, target -> {});
+        } catch (IOException e) {
+            backing = createOnDisk(file, file, target -> {}, e);
+        }
+        return registerFile(file, backing, mappedBytes, sparse);
+    }
+
+    /** Deletes a closed file, from the disk too if it is there. */
+    public void deleteFile(Path file) throws IOException {
+        if (Files.isSymbolicLink(file)) {
+            Files.deleteIfExists(Files.readSymbolicLink(file));
+        }
+        Files.deleteIfExists(file);
+    }
+
+    /** Recreates the removed files and moves files back from the disks. The log, which names the others, comes last. */
+    public void restoreFiles() throws IOException {
+        for (MappedFile file : files.stream()
+                .sorted(Comparator.comparing(element -> !element.isSparse()))
+                .toList()) {
+            file.restoreFile();
+        }
+    }
+
+    public boolean hasFilesOnDisk() {
+        return files.stream().anyMatch(MappedFile::isOnDisk);
+    }
+
+    /** Deletes the files on the disks whose links were lost, as after a reboot. */
+    public void deleteOrphans() {
+        for (Path diskDirectory : diskDirectories.get()) {
+            try (DirectoryStream<Path> entries = Files.newDirectoryStream(diskDirectory, OVERFLOW_PREFIX + "*")) {
+                for (Path entry : entries) {
+                    Path name = entry.getFileName();
+                    if (!name.toString().startsWith(ownOverflowPrefix) && !inheritedNames.contains(name)) {
+                        Files.deleteIfExists(entry);
+                    }
+                }
+            } catch (IOException | DirectoryIteratorException e) {
+                LOG.debug("Cannot delete the orphans in {}", diskDirectory, e);
+            }
+        }
+    }
+
+    TmpfsReserve getReserve() {
+        return reserve;
+    }
+
+    /** Demands more room than an allocation does, so that a file does not move back and forth. */
+    void checkSpaceForReturn(long bytes) throws IOException {
+        reserve.checkSharedMemorySpace(bytes);
+    }
+
+    void unregisterFile(MappedFile file) {
+        files.remove(file);
+    }
+
+    /** Replaces {@code file} atomically. */
+    BackingFile createOnTmpfs(Path file, ContentWriter writer) throws IOException {
+        Path temporaryFile = prepareTemporaryPath(file);
+        BackingFile created = createBackingFile(temporaryFile, false, writer);
+        try {
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            created.file().close();
+            throw e;
+        }
+        return new BackingFile(created.file(), file, created.fileKey(), false);
+    }
+
+    /** Uses the first disk directory that works, other than that of {@code previous}. Without one, throws {@code cause}. */
+    BackingFile createOnDisk(Path file, Path previous, ContentWriter writer, IOException cause) throws IOException {
+        for (Path diskDirectory : diskDirectories.get()) {
+            if (previous.startsWith(diskDirectory) && Files.exists(previous)) {
+                continue;
+            }
+            BackingFile backing;
+            try {
+                if (Files.getFileStore(diskDirectory).getUsableSpace() < SegmentSource.SEGMENT_BYTES) {
+                    continue;
+                }
+                Path target = diskDirectory.resolve(ownOverflowPrefix + overflowCount.incrementAndGet());
+                backing = createBackingFile(target, true, writer);
+            } catch (IOException e) {
+                cause.addSuppressed(e);
+                continue;
+            }
+            try {
+                linkToDisk(file, backing);
+            } catch (IOException e) {
+                // Writes go on without the link. restoreFiles tries again and reports the failure.
+                LOG.debug("Cannot link {}", file, e);
+            }
+            return backing;
+        }
+        throw cause;
+    }
+
+    /** Replaces {@code file} atomically. A link of under 128 bytes takes no page of the tmpfs. */
+    void linkToDisk(Path file, BackingFile backing) throws IOException {
+        Files.move(
+                Files.createSymbolicLink(prepareTemporaryPath(file), backing.path()),
+                file,
+                StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private Path prepareTemporaryPath(Path file) throws IOException {
+        Directories.createPrivateDirectory(path);
+        Path temporaryFile = Path.of(file + TEMPORARY_SUFFIX);
+        Files.deleteIfExists(temporaryFile);
+        return temporaryFile;
+    }
+
+    private static BackingFile createBackingFile(Path target, boolean onDisk, ContentWriter writer) throws IOException {
+        NativeFile file = NativeFile.create(target);
+        try {
+            writer.writeContent(file);
+            return new BackingFile(file, target, BackingFile.readFileKey(target), onDisk);
+        } catch (IOException e) {
+            file.close();
+            Files.deleteIfExists(target);
+            throw e;
+        }
+    }
+
+    private MappedFile registerFile(Path file, BackingFile backing, int mappedBytes, boolean sparse)
+            throws IOException {
+        try {
+            MappedFile mapped = new MappedFile(this, file, backing, mappedBytes, sparse);
+            files.add(mapped);
+            return mapped;
+        } catch (IOException e) {
+            backing.file().close();
+            throw e;
+        }
+    }
+}

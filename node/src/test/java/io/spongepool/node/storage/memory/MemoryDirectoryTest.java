@@ -1,0 +1,108 @@
+package io.spongepool.node.storage.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.spongepool.node.os.TestMount;
+import io.spongepool.node.os.TmpfsDirectoryFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemoryDirectoryTest {
+    private static final int MIB = 1 << 20;
+
+    @TempDir(factory = TmpfsDirectoryFactory.class)
+    Path tmpfs;
+
+    @TempDir
+    Path disk;
+
+    @Test
+    void recreatesRemovedFileWithItsHolesAndLosesNoConcurrentWrite() throws IOException {
+        MemoryDirectory directory = openDirectory();
+        Path path = directory.getPath().resolve("file");
+        try (MappedFile file = directory.createFile(path, 8 * MIB, true)) {
+            file.setLength(8 * MIB);
+            ByteBuffer counters = file.getMapping().slice(2 * MIB, 2 * MIB);
+            AtomicBoolean stopped = new AtomicBoolean();
+            CompletableFuture<Integer> roundCount = CompletableFuture.supplyAsync(() -> {
+                int count = 0;
+                for (; count == 0 || !stopped.get(); count++) {
+                    for (int offset = 0; offset < counters.capacity(); offset += 4096) {
+                        int index = offset;
+                        file.runWrite(() -> counters.putInt(index, counters.getInt(index) + 1));
+                    }
+                }
+                return count;
+            });
+            for (int iteration = 0; iteration < 50; iteration++) {
+                Files.delete(path);
+                Files.delete(directory.getPath());
+                directory.restoreFiles();
+            }
+            stopped.set(true);
+
+            int expected = roundCount.join();
+            ByteBuffer stored = ByteBuffer.wrap(Files.readAllBytes(path));
+            for (int offset = 2 * MIB; offset < 4 * MIB; offset += 4096) {
+                assertThat(stored.getInt(offset)).isEqualTo(expected);
+            }
+            assertThat(TestMount.measureDiskUsage(path)).isEqualTo(2 * MIB);
+        }
+    }
+
+    @Test
+    void movesFileToDiskWhileTheTmpfsIsFull() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(tmpfs, 16 * MIB)) {
+            MemoryDirectory directory = openDirectory();
+            Path path = directory.getPath().resolve("file");
+            Path filler;
+            try (MappedFile file = directory.createFile(path, 2 * MIB, false)) {
+                file.allocateRange(0, MIB);
+                file.runWrite(() -> file.getMapping().slice(0, 4).putInt(7));
+                filler = mount.fillFreeSpace();
+                file.allocateRange(MIB, MIB);
+                file.runWrite(() -> file.getMapping().slice(MIB, 4).putInt(8));
+                Files.delete(path);
+                directory.restoreFiles();
+                assertThat(path).isSymbolicLink();
+            }
+
+            Path orphan = Files.createFile(disk.resolve("overflow-1-1"));
+            MemoryDirectory restarted = openDirectory();
+            restarted.deleteOrphans();
+            assertThat(orphan).doesNotExist();
+            try (MappedFile file = restarted.openFile(path, 2 * MIB, false)) {
+                assertThat(restarted.hasFilesOnDisk()).isTrue();
+                Files.delete(filler);
+                restarted.restoreFiles();
+                assertThat(disk).isEmptyDirectory();
+                assertThat(file.getMapping().slice(0, 4).getInt()).isEqualTo(7);
+                assertThat(ByteBuffer.wrap(Files.readAllBytes(path)).getInt(MIB))
+                        .isEqualTo(8);
+            }
+        }
+    }
+
+    @Test
+    void failsAllocationOnFullTmpfsWithoutDisk() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(tmpfs, MIB);
+                MappedFile file = new MemoryDirectory(mount.getPath(), List::of)
+                        .createFile(tmpfs.resolve("file"), 2 * MIB, false)) {
+            assertThatIOException()
+                    .isThrownBy(() -> file.allocateRange(0, 2 * MIB))
+                    .withMessageContaining("No space");
+        }
+    }
+
+    private MemoryDirectory openDirectory() throws IOException {
+        return new MemoryDirectory(tmpfs.resolve("memory"), () -> List.of(disk));
+    }
+}
