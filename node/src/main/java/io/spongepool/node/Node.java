@@ -78,6 +78,7 @@ final class Node {
         Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
         List<Path> diskDirectories = config.get(Settings.DISK_DIRECTORIES);
         DirectoryLock lock = registerResource(DirectoryLock.acquire(memoryDirectory, diskDirectories));
+        NativeLibraries.prepareLoading(config);
         identity = new NodeIdentity(config);
         OomScore.preferThisProcess();
 
