@@ -10,6 +10,7 @@ import io.spongepool.bench.run.EngineJob;
 import io.spongepool.bench.run.RunResult;
 import io.spongepool.bench.run.SpongepoolDeployment;
 import io.spongepool.bench.scenario.Scenario;
+import io.spongepool.bench.scenario.ScenarioProperties;
 import io.spongepool.bench.scenario.Store;
 import io.spongepool.bench.testbed.Cleanup;
 import io.spongepool.bench.testbed.HostShare;
@@ -57,6 +58,16 @@ public final class BenchMain implements Callable<Integer> {
 
     @Option(names = "--variant", split = ",", paramLabel = "NAME", description = "Run only these variants.")
     List<String> variantNames = new ArrayList<>();
+
+    @Option(
+            names = "--tasks",
+            split = ",",
+            paramLabel = "GROUP",
+            description = "Run only these task groups; * matches any text.")
+    List<String> taskPatterns = new ArrayList<>();
+
+    @Option(names = "--print", description = "Print the keys of each variant, and run nothing.")
+    boolean print;
 
     @Option(names = "--dir", description = "Where disk images and node directories go (default: ${DEFAULT-VALUE}).")
     Path directory = Path.of("/var/tmp");
@@ -121,6 +132,10 @@ public final class BenchMain implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (print) {
+            loadVariants().forEach((name, keys) -> System.out.println("# " + name + "\n" + keys.formatText()));
+            return 0;
+        }
         List<RunResult> results = merge ? readResults() : runScenario();
         Report report = Report.create(results);
         boolean partial = !hostOptions.hosts.isEmpty();
@@ -162,7 +177,7 @@ public final class BenchMain implements Callable<Integer> {
     }
 
     private List<RunResult> runScenario() throws IOException, InterruptedException {
-        List<Scenario> scenarios = loadVariants();
+        List<Scenario> scenarios = Scenario.parseAll(loadVariants());
         HostShare share = createHostShare(scenarios);
         if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
             throw new IllegalArgumentException("--dir " + directory + " is not a writable directory");
@@ -193,13 +208,14 @@ public final class BenchMain implements Callable<Integer> {
         return results;
     }
 
-    private List<Scenario> loadVariants() throws IOException {
+    private Map<String, ScenarioProperties> loadVariants() throws IOException {
         if (inputs.size() > 1) {
             throw new IllegalArgumentException("Expected one scenario, but got " + inputs);
         }
         return Scenario.loadVariants(
                 inputs.get(0),
                 overrides,
-                variantNames.stream().map(String::strip).toList());
+                variantNames.stream().map(String::strip).toList(),
+                taskPatterns.stream().map(String::strip).toList());
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The outcome of a benchmark. {@code speedup} is the lowest of its headline variants, or null without a comparison. */
 public record Report(
         @Nullable Double speedup,
+        @Nullable Double worstTaskSpeedup,
         long errors,
         long mismatches,
         List<String> unenforcedLimits,
@@ -49,6 +50,12 @@ public record Report(
                 variants.values().stream()
                         .filter(variant -> valid && variant.headline())
                         .flatMap(variant -> Stream.ofNullable(variant.speedup()))
+                        .min(Double::compare)
+                        .orElse(null),
+                variants.values().stream()
+                        .filter(variant -> valid)
+                        .flatMap(variant -> Stream.ofNullable(variant.worstTask()))
+                        .map(TaskComparison::getSpeedup)
                         .min(Double::compare)
                         .orElse(null),
                 summaries.stream().mapToLong(summary -> summary.errors().size()).sum(),

@@ -37,6 +37,10 @@ public final class ReportTable {
         report.variants()
                 .forEach((name, variant) ->
                         variant.stores().forEach((store, run) -> table.appendRun(name, variant, store, run)));
+        report.variants().forEach(table::appendSweep);
+        if (report.variants().size() > 1 && report.worstTaskSpeedup() != null) {
+            table.appendLine("Worst task of all variants: %s", formatRatio(report.worstTaskSpeedup()));
+        }
         report.unenforcedLimits().forEach(limit -> table.appendLine("Not enforced: %s", limit));
         return table.text.toString() + report.errors() + " errors, " + report.mismatches() + " mismatches";
     }
@@ -70,6 +74,30 @@ public final class ReportTable {
         }
         appendMeasurements(run.measurements());
         run.errors().stream().limit(MAX_PRINTED_ERRORS).forEach(error -> appendLine("  error: %s", error));
+    }
+
+    private void appendSweep(String variantName, Report.Variant variant) {
+        Map<String, GroupSummary> firstGroups =
+                variant.stores().values().iterator().next().groups();
+        if (!firstGroups.isEmpty()) {
+            appendLine(
+                    "%n%-28s %-11s %11s %9s %12s %8s",
+                    variantName, "store", "spill ms", "CPU s/GiB", "fetched/byte", "speedup");
+        }
+        firstGroups.forEach((group, first) -> variant.stores().forEach((store, run) -> {
+            GroupSummary summary = run.groups().get(group);
+            if (summary != null) {
+                boolean compared = variant.speedup() != null && !summary.equals(first);
+                appendLine(
+                        "%-28s %-11s %11.1f %9.2f %12.2f %8s",
+                        group,
+                        store,
+                        1e3 * summary.spillSeconds(),
+                        summary.cpuSecondsPerGibibyte(),
+                        summary.fetchedBytesPerSpilledByte(),
+                        formatRatio(compared ? RunSummary.divide(first.spillSeconds(), summary.spillSeconds()) : null));
+            }
+        }));
     }
 
     private void appendPlacement(RunSummary run) {

@@ -60,7 +60,7 @@ public final class BenchRun {
             WarmUp.runTasks(testbed, store, deployment, recorder);
         }
         DiskUsage diskUsage = new DiskUsage(testbed);
-        prepareActivities(deployment, diskUsage);
+        prepareActivities(deployment, usage, diskUsage);
         applyMemoryLimits();
         waitForOtherHosts();
 
@@ -72,8 +72,9 @@ public final class BenchRun {
         diskUsage.startMeasurement();
         long initialNetworkBytes = countNetworkBytes();
         runActivities(usage);
-        usage.sampleUsage();
         diskUsage.recordResults(recorder);
+        Thread.sleep(scenario.coolDown().toMillis());
+        usage.sampleUsage();
         recorder.totals.put("network_bytes", (double) (countNetworkBytes() - initialNetworkBytes));
         if (monitor != null) {
             monitor.waitForCleanup();
@@ -111,7 +112,7 @@ public final class BenchRun {
         };
     }
 
-    private void prepareActivities(Deployment deployment, DiskUsage diskUsage)
+    private void prepareActivities(Deployment deployment, HostUsage usage, DiskUsage diskUsage)
             throws IOException, InterruptedException {
         List<TaskSpec> tasks = scenario.tasks().stream()
                 .filter(task -> testbed.share.isLocal(task.nodeIndex()))
@@ -119,12 +120,19 @@ public final class BenchRun {
         CountDownLatch writers = new CountDownLatch(tasks.size());
         CountDownLatch faults =
                 new CountDownLatch(store == Store.SPONGEPOOL ? scenario.faults().size() : 0);
+        TaskSequence sequence = new TaskSequence(testbed, deployment, usage, recorder);
         Concurrency.runConcurrently(tasks, task -> {
             List<String> prefix =
                     testbed.admitProcess(scenario.nodes().get(task.nodeIndex()), TaskProcess.INITIAL_BYTES);
             TaskProcess process = new TaskProcess(task, prefix, testbed, store, deployment);
-            activities.add(startMillis -> process.run(startMillis, writers, faults, recorder));
+            Concurrency.Step<Long> step = startMillis -> process.run(startMillis, writers, faults, recorder);
+            if (scenario.sequential()) {
+                sequence.addTask(task, step);
+            } else {
+                activities.add(step);
+            }
         });
+        activities.add(startMillis -> sequence.runTasks());
         if (scenario.tasks().isEmpty()) {
             prepareEngineJob(deployment);
         }

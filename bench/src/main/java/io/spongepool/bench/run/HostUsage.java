@@ -43,11 +43,17 @@ final class HostUsage {
 
     synchronized void sampleUsage() throws IOException {
         recorder.recordMaximum("memory_growth_bytes", (double) (measureMemoryBytes() - initialMemoryBytes));
+        sampleCpuSeconds();
+    }
+
+    /** Returns the servers' CPU time since {@link #resetCpuTimes}. */
+    synchronized double sampleCpuSeconds() {
         serverCpuTimes.replaceAll((server, previous) -> {
             Duration current = server.info().totalCpuDuration().orElse(previous);
             recorder.addToTotal("server_cpu_seconds", current.minus(previous).toMillis() / 1e3);
             return current;
         });
+        return recorder.totals.getOrDefault("server_cpu_seconds", 0.0);
     }
 
     private long measureMemoryBytes() throws IOException {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
 /** Real node processes on a testbed. */
 public final class SpongepoolDeployment implements Deployment {
     private static final int SEED_COUNT = 3;
+    private static final Duration PLACEMENT_IDLE_TIMEOUT = Duration.ofMillis(200);
 
     /** A node's JVM after its start. */
     private static final long NODE_PROCESS_BYTES = 64 << 20;
@@ -68,6 +70,26 @@ public final class SpongepoolDeployment implements Deployment {
     @Override
     public List<String> getAddresses(NodeSpec node) {
         return List.of(getNode(node).getSocket().toString());
+    }
+
+    @Override
+    public long countReceivedBytes(NodeSpec node) throws IOException {
+        return getNode(node).getMetric("PEER_RECEIVED_BYTES_TOTAL");
+    }
+
+    /** A node may keep the tails of files staged, so the wait ends when the staged bytes stop falling. */
+    @Override
+    public Duration waitForPlacement(NodeSpec node) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        long progressNanos = startNanos;
+        long stagedBytes = getNode(node).getMetric("STAGING_BYTES");
+        while (stagedBytes > 0 && System.nanoTime() - progressNanos < PLACEMENT_IDLE_TIMEOUT.toNanos()) {
+            Thread.sleep(5);
+            long previousBytes = stagedBytes;
+            stagedBytes = getNode(node).getMetric("STAGING_BYTES");
+            progressNanos = stagedBytes < previousBytes ? System.nanoTime() : progressNanos;
+        }
+        return Duration.ofNanos(progressNanos - startNanos);
     }
 
     /** The client comes from the same checkout as the nodes. */

@@ -26,13 +26,16 @@ final class TaskProcess {
     private final TaskSpec task;
     private final ProcessBuilder builder;
     private final Cleanup cleanup;
+    private final Deployment deployment;
+    private final NodeSpec node;
     private Process process;
     private boolean written;
 
     /** Starts the JVM and waits until it is ready. */
     TaskProcess(TaskSpec task, List<String> commandPrefix, Testbed testbed, Store store, Deployment deployment)
             throws IOException {
-        NodeSpec node = testbed.scenario.nodes().get(task.nodeIndex());
+        this.deployment = deployment;
+        this.node = testbed.scenario.nodes().get(task.nodeIndex());
         List<String> command = new ArrayList<>(commandPrefix);
         // The heap is touched in advance, so that it does not take from the baseline's page cache later.
         command.addAll(Commands.createJavaCommand(
@@ -81,6 +84,8 @@ final class TaskProcess {
                 markWritten(writers);
             } else if (line.equals(TaskMain.FAULT_QUERY)) {
                 sendLine(String.valueOf(faults.getCount() > 0));
+            } else if (line.equals(TaskMain.PLACEMENT_QUERY)) {
+                sendLine(String.valueOf(deployment.waitForPlacement(node).toNanos()));
             } else if (line.equals(TaskMain.FINISHED)) {
                 return false;
             } else if (line.startsWith("{")) {

@@ -4,6 +4,7 @@ import io.spongepool.node.config.Units;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
  * @param stores what the tasks or the job spill to, one run each
  * @param minLentBytes lent memory that the cluster must reach for the run to be valid
  * @param warmUp how long servers run other tasks first, as daemons that have been up for days would have
+ * @param sequential whether the tasks run one at a time
+ * @param coolDown how long after the last task the servers' CPU time still counts, for deletes that they defer
  * @param writebackDelay how long a file stays dirty before it is written back
  */
 public record Scenario(
@@ -27,7 +30,9 @@ public record Scenario(
         List<TaskSpec> tasks,
         List<FaultSpec> faults,
         long minLentBytes,
+        boolean sequential,
         Duration warmUp,
+        Duration coolDown,
         Duration writebackDelay,
         Job job) {
     /** Shell commands for a real engine's job, which replaces the tasks unless {@code command} is empty. */
@@ -44,19 +49,28 @@ public record Scenario(
         return faults.stream().anyMatch(FaultSpec::startsDiskJobs);
     }
 
-    /** Returns the variants in {@code variantNames}, or all if it is empty. */
-    public static List<Scenario> loadVariants(
-            String nameOrFile, Map<String, String> overrides, List<String> variantNames) throws IOException {
-        Map<String, ScenarioProperties> variants =
-                ScenarioProperties.load(nameOrFile, overrides).expandVariants();
+    /** Returns the keys of the variants in {@code variantNames}, or of all if it is empty. */
+    public static Map<String, ScenarioProperties> loadVariants(
+            String nameOrFile, Map<String, String> overrides, List<String> variantNames, List<String> taskPatterns)
+            throws IOException {
+        Map<String, ScenarioProperties> variants = new LinkedHashMap<>(
+                ScenarioProperties.load(nameOrFile, overrides).expandVariants());
         if (!variants.keySet().containsAll(variantNames)) {
             throw new IllegalArgumentException("--variant must be one of " + variants.keySet());
         }
+        if (!variantNames.isEmpty()) {
+            variants.keySet().retainAll(variantNames);
+        }
+        if (!taskPatterns.isEmpty()) {
+            variants.values().forEach(variant -> variant.selectTaskGroups(taskPatterns));
+        }
+        return variants;
+    }
+
+    public static List<Scenario> parseAll(Map<String, ScenarioProperties> variants) throws IOException {
         List<Scenario> scenarios = new ArrayList<>();
         for (Map.Entry<String, ScenarioProperties> variant : variants.entrySet()) {
-            if (variantNames.isEmpty() || variantNames.contains(variant.getKey())) {
-                scenarios.add(parse(variant.getKey(), variant.getValue()));
-            }
+            scenarios.add(parse(variant.getKey(), variant.getValue()));
         }
         return scenarios;
     }
@@ -79,7 +93,9 @@ public record Scenario(
                 TaskSpec.parseAll(properties, nodes),
                 FaultSpec.parseAll(properties, nodes),
                 properties.parseValue("min-lent", "0", Units::parseSize),
+                properties.getFlag("sequential", false),
                 properties.parseValue("warm-up", "15s", Units::parseDuration),
+                properties.parseValue("cool-down", "0s", Units::parseDuration),
                 properties.parseValue("writeback-delay", "30s", Units::parseDuration),
                 new Job(
                         properties.getText("job.prepare", ""),
@@ -92,6 +108,9 @@ public record Scenario(
         if (scenario.tasks.isEmpty()
                 && nodes.stream().noneMatch(node -> node.group().equals(NodeSpec.OWNER_GROUP))) {
             throw new IllegalArgumentException("job.command needs a node group named owners");
+        }
+        if (scenario.sequential && scenario.tasks.stream().anyMatch(TaskSpec::waitsForFaults)) {
+            throw new IllegalArgumentException("sequential cannot be combined with tasks.NAME.wait-for-faults");
         }
         // Refuses invalid settings before the baseline has run for minutes.
         scenario.settings.resolveMemoryBytes(nodes.get(0));

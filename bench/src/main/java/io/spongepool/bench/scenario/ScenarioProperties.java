@@ -1,5 +1,6 @@
 package io.spongepool.bench.scenario;
 
+import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.Parsers;
 import io.spongepool.node.config.PropertiesFile;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The keys of a scenario file. It records which were read, so that a misspelled one is an error. */
 public final class ScenarioProperties {
@@ -46,7 +49,47 @@ public final class ScenarioProperties {
                                             key.replaceFirst("variant\\.[^.]*\\.", ""), value)
                                     : value));
         }
-        return new ScenarioProperties(values);
+        ScenarioProperties properties = new ScenarioProperties(values);
+        properties.generateShapes(normalizedOverrides.keySet());
+        return properties;
+    }
+
+    /** Replaces the keys {@code shapes.*} with one variant for each seed. */
+    private void generateShapes(Set<String> overriddenKeys) {
+        int firstSeed = getCount("shapes.seed", 1, 0, 1_000_000_000);
+        int count = getCount("shapes.count", 0, 0, 1000);
+        values.keySet().removeAll(usedKeys);
+        IntStream.range(firstSeed, firstSeed + count)
+                .forEach(seed -> ShapeGenerator.generateKeys(seed).forEach((key, value) -> {
+                    if (!overriddenKeys.contains(key)) {
+                        values.put("variant.seed-" + seed + "." + key, value);
+                    }
+                }));
+    }
+
+    /** Removes the task groups whose names do not match one of {@code patterns}, in which {@code *} is any text. */
+    void selectTaskGroups(List<String> patterns) {
+        List<String> groups = listGroups("tasks.");
+        List<String> removed = groups.stream()
+                .filter(group -> patterns.stream()
+                        .noneMatch(
+                                pattern -> group.matches(Pattern.quote(pattern).replace("*", "\\E.*\\Q"))))
+                .toList();
+        if (removed.size() == groups.size()) {
+            throw new IllegalArgumentException("--tasks must match one of " + groups);
+        }
+        removed.forEach(group -> values.keySet().removeIf(key -> key.startsWith("tasks." + group + ".")));
+    }
+
+    /** Returns the keys as the text of a scenario file. */
+    public String formatText() {
+        return LocalNode.formatSettings(values);
+    }
+
+    /** Returns {@code sharedKey} if only that is set, so that it is the default of {@code key} in all groups. */
+    String resolveKey(String key, String sharedKey) {
+        usedKeys.add(sharedKey);
+        return values.containsKey(key) || !values.containsKey(sharedKey) ? key : sharedKey;
     }
 
     /** Returns the keys of each variant by its name, or those of one variant named {@code default}. */

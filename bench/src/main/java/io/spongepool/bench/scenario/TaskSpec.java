@@ -4,6 +4,7 @@ import io.spongepool.node.config.Units;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** One task; docs/benchmarks.md describes the fields. */
 public record TaskSpec(
@@ -22,7 +23,10 @@ public record TaskSpec(
         long startMillis,
         long repeatMillis,
         double killFraction,
-        boolean waitsForFaults) {
+        boolean waitsForFaults,
+        boolean waitsForRedundancy,
+        int threadCount,
+        long warmUpMillis) {
     private static final int MAX_CALL_BYTES = 1 << 20;
 
     /** What fits in the heap of a task. */
@@ -64,41 +68,72 @@ public record TaskSpec(
                 0,
                 duration.toMillis(),
                 0,
-                false);
+                false,
+                false,
+                1,
+                0);
+    }
+
+    /** Returns the group of the task that is named {@code taskName}. */
+    public static String getGroup(String taskName) {
+        return taskName.replaceFirst("-\\d+$", "");
+    }
+
+    public TaskSpec withSize(long newSizeBytes, long newComputeRate) {
+        return new TaskSpec(
+                name,
+                nodeIndex,
+                pattern,
+                content,
+                newSizeBytes,
+                runBytes,
+                appendBytes,
+                readBytes,
+                fanIn,
+                scanCount,
+                readFraction,
+                newComputeRate,
+                startMillis,
+                repeatMillis,
+                killFraction,
+                waitsForFaults,
+                waitsForRedundancy,
+                threadCount,
+                warmUpMillis);
     }
 
     static List<TaskSpec> parseAll(ScenarioProperties properties, List<NodeSpec> nodes) {
         List<TaskSpec> tasks = new ArrayList<>();
         for (String group : properties.listGroups("tasks.")) {
-            String prefix = "tasks." + group + ".";
+            UnaryOperator<String> key = name -> properties.resolveKey("tasks." + group + "." + name, "tasks." + name);
             List<NodeSpec> owners = properties.parseValue(
-                    prefix + "nodes", NodeSpec.OWNER_GROUP, name -> NodeSpec.selectGroup(nodes, name));
-            int count = properties.getCount(prefix + "count", owners.size(), 1, 10_000);
+                    key.apply("nodes"), NodeSpec.OWNER_GROUP, name -> NodeSpec.selectGroup(nodes, name));
+            int count = properties.getCount(key.apply("count"), owners.size(), 1, 10_000);
             for (int index = 0; index < count; index++) {
                 tasks.add(new TaskSpec(
                         group + "-" + index,
                         owners.get(index % owners.size()).index(),
                         properties.parseValue(
-                                prefix + "pattern",
+                                key.apply("pattern"),
                                 "merge",
                                 text -> ScenarioProperties.parseChoice(text, List.of(Pattern.values()))),
                         properties.parseValue(
-                                prefix + "content",
+                                key.apply("content"),
                                 "random",
                                 text -> ScenarioProperties.parseChoice(text, List.of(Content.values()))),
                         properties
-                                .parseValue(prefix + "size", "1 GiB", Distribution::parsePositiveSize)
+                                .parseValue(key.apply("size"), "1 GiB", Distribution::parsePositiveSize)
                                 .getValue(index, count),
-                        properties.parseValue(prefix + "run-size", "256 MiB", Distribution::parsePositiveSize),
-                        properties.parseValue(prefix + "append-size", "64 KiB", TaskSpec::parseCallSize),
-                        properties.parseValue(prefix + "read-size", "64 KiB", TaskSpec::parseCallSize),
-                        properties.getCount(prefix + "fan-in", 5000, 2, 1_000_000),
-                        properties.getCount(prefix + "scans", 1, 0, 1000),
-                        properties.getFraction(prefix + "read-fraction", 1),
-                        properties.parseValue(prefix + "compute-rate", "0", Units::parseRate),
+                        properties.parseValue(key.apply("run-size"), "256 MiB", Distribution::parsePositiveSize),
+                        properties.parseValue(key.apply("append-size"), "64 KiB", TaskSpec::parseCallSize),
+                        properties.parseValue(key.apply("read-size"), "64 KiB", TaskSpec::parseCallSize),
+                        properties.getCount(key.apply("fan-in"), 5000, 2, 1_000_000),
+                        properties.getCount(key.apply("scans"), 1, 0, 1000),
+                        properties.getFraction(key.apply("read-fraction"), 1),
+                        properties.parseValue(key.apply("compute-rate"), "0", Units::parseRate),
                         properties
                                 .parseValue(
-                                        prefix + "start",
+                                        key.apply("start"),
                                         "0s",
                                         text -> Distribution.parse(
                                                 text,
@@ -106,13 +141,18 @@ public record TaskSpec(
                                                         .toMillis()))
                                 .getValue(index, count),
                         properties
-                                .parseValue(prefix + "repeat-for", "0s", Units::parseDuration)
+                                .parseValue(key.apply("repeat-for"), "0s", Units::parseDuration)
                                 .toMillis(),
-                        properties.getFraction(prefix + "kill-fraction", 0),
-                        properties.getFlag(prefix + "wait-for-faults", false)));
+                        properties.getFraction(key.apply("kill-fraction"), 0),
+                        properties.getFlag(key.apply("wait-for-faults"), false),
+                        properties.getFlag(key.apply("wait-for-redundancy"), false),
+                        properties.getCount(key.apply("threads"), 1, 1, 256),
+                        properties
+                                .parseValue(key.apply("warm-up"), "0s", Units::parseDuration)
+                                .toMillis()));
             }
         }
-        tasks.forEach(TaskSpec::checkRunCount);
+        tasks.forEach(TaskSpec::checkLimits);
         return tasks;
     }
 
@@ -124,7 +164,11 @@ public record TaskSpec(
         return sizes;
     }
 
-    private void checkRunCount() {
+    private void checkLimits() {
+        if (threadCount > 1 && (waitsForFaults || waitsForRedundancy || killFraction > 0)) {
+            throw new IllegalArgumentException("Task " + name + " has " + threadCount
+                    + " threads, which excludes wait-for-faults, wait-for-redundancy and kill-fraction");
+        }
         if (sizeBytes / Math.max(runBytes.first(), runBytes.last()) > MAX_RUN_COUNT) {
             throw new IllegalArgumentException(
                     "Task " + name + " has more than " + MAX_RUN_COUNT + " runs; raise its run-size or lower its size");

@@ -5,11 +5,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 
-/** The spill files of one task attempt in some store. Files are numbered by the caller. */
+/** The spill files of one task attempt in some store. Files are numbered by the caller. Threads may use different files at once. */
 public interface SpillStore extends Closeable {
     OutputStream create(int fileId) throws IOException;
 
     InputStream open(int fileId) throws IOException;
 
     void delete(int fileId) throws IOException;
+
+    /** Blocks until the closed files survive the loss of a server, if the client replicates them in the background. */
+    default void waitForRedundancy() {}
 }

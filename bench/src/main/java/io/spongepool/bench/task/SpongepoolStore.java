@@ -8,13 +8,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Spill files through the public client. */
 final class SpongepoolStore implements SpillStore {
     private final SpillSession session;
-    private final Map<Integer, SpillFile> files = new HashMap<>();
+    private final Map<Integer, SpillFile> files = new ConcurrentHashMap<>();
 
     SpongepoolStore(Path socket, String taskName) throws IOException {
         session = SpillSession.open(socket, taskName);

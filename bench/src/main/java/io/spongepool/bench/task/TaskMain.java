@@ -25,10 +25,15 @@ public final class TaskMain implements Workload.Checkpoints {
     /** Answered with {@code true} until all faults are over. */
     public static final String FAULT_QUERY = "faults-pending";
 
+    /** Answered with the nanoseconds that the store's local server needed to place all acknowledged bytes. */
+    public static final String PLACEMENT_QUERY = "placement-time";
+
+    private static final long MAX_WARM_UP_BYTES = 8 << 20;
     private static final long FAULT_QUERY_INTERVAL_NANOS = 100_000_000;
 
     private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     private final TaskSpec task;
+    private boolean warmingUp = true;
     private boolean faultsPending;
     private long nextQueryNanos = System.nanoTime();
 
@@ -37,12 +42,13 @@ public final class TaskMain implements Workload.Checkpoints {
         this.faultsPending = task.waitsForFaults();
     }
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         Gson json = new Gson();
         TaskMain main = new TaskMain(json.fromJson(arguments[0], TaskSpec.class));
         Workload.StoreFactory factory = main.createStoreFactory(
                 Store.valueOf(arguments[1]), List.of(arguments).subList(2, arguments.length));
-        Workload workload = new Workload(main.task);
+        main.warmUpClient(factory);
+        ParallelWorkload workload = new ParallelWorkload(main.task);
         System.out.println(READY);
         long endMillis = Long.parseLong(main.input.readLine());
         while (true) {
@@ -57,24 +63,50 @@ public final class TaskMain implements Workload.Checkpoints {
                 main.input.readLine();
                 Runtime.getRuntime().halt(0);
             }
-            workload = new Workload(main.task);
+            workload = new ParallelWorkload(main.task);
         }
     }
 
     @Override
     public boolean onWritten() {
+        if (warmingUp) {
+            return true;
+        }
         System.out.println(WRITTEN);
         return new SplittableRandom().nextDouble() >= task.killFraction();
     }
 
     @Override
     public boolean hasPendingFaults() throws IOException {
-        if (faultsPending && System.nanoTime() - nextQueryNanos >= 0) {
+        if (!warmingUp && faultsPending && System.nanoTime() - nextQueryNanos >= 0) {
             System.out.println(FAULT_QUERY);
             faultsPending = Boolean.parseBoolean(input.readLine());
             nextQueryNanos = System.nanoTime() + FAULT_QUERY_INTERVAL_NANOS;
         }
-        return faultsPending;
+        return !warmingUp && faultsPending;
+    }
+
+    @Override
+    public long waitForPlacementNanos() throws IOException {
+        if (warmingUp) {
+            return 0;
+        }
+        System.out.println(PLACEMENT_QUERY);
+        return Long.parseLong(input.readLine());
+    }
+
+    /** Loads and compiles the client's code with small, untimed attempts. */
+    private void warmUpClient(Workload.StoreFactory factory) throws IOException {
+        TaskSpec smallTask = task.withSize(Math.min(task.sizeBytes(), MAX_WARM_UP_BYTES), 0);
+        long endMillis = System.currentTimeMillis() + task.warmUpMillis();
+        while (System.currentTimeMillis() < endMillis) {
+            TaskResult result = new Workload(smallTask).run(factory, this);
+            if (result.mismatches() > 0 || !result.error().isEmpty()) {
+                throw new IOException("The warm-up of " + task.name() + " had " + result.mismatches()
+                        + " mismatches and the error '" + result.error() + "'");
+            }
+        }
+        warmingUp = false;
     }
 
     private Workload.StoreFactory createStoreFactory(Store store, List<String> addresses) throws IOException {

@@ -11,14 +11,17 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Enumeration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import redis.clients.jedis.Jedis;
 
@@ -27,15 +30,25 @@ final class ValkeyStore implements SpillStore {
     /** With its header, a value fills one of the allocator's size classes. */
     private static final int VALUE_BYTES = (1 << 20) - 64;
 
-    private static final int MAX_PENDING_WRITES = 32;
+    /** As many bytes as a Spongepool node stages. */
+    private static final int MAX_PENDING_WRITES = 128;
+
     private static final int PREFETCH_COUNT = 2;
     private static final int TIMEOUT_MILLIS = 60_000;
 
-    private record Shard(Jedis connection, ExecutorService executor) {}
+    private record Shard(Jedis connection, ExecutorService executor) {
+        /** Commands run in order, so a read follows the write of its value. */
+        <T> CompletableFuture<T> sendCommand(Function<Jedis, T> command) {
+            return CompletableFuture.supplyAsync(() -> command.apply(connection), executor);
+        }
+    }
 
     private final List<Shard> shards;
     private final String taskName;
-    private final Map<Integer, Integer> valueCounts = new HashMap<>();
+    private final Map<Integer, Integer> valueCounts = new ConcurrentHashMap<>();
+
+    /** The writes in flight, of all files. Each completes with its array, which is then reused. */
+    private final Queue<CompletableFuture<byte[]>> pendingWrites = new ConcurrentLinkedQueue<>();
 
     /** Connects to the primaries that listen on the loopback {@code ports}. */
     ValkeyStore(List<String> ports, String taskName) {
@@ -60,9 +73,27 @@ final class ValkeyStore implements SpillStore {
     @Override
     public void delete(int fileId) {
         IntStream.range(0, requireNonNull(valueCounts.remove(fileId)))
-                .mapToObj(index -> sendCommand(fileId, index, (connection, key) -> connection.unlink(key)))
+                .boxed()
+                .collect(Collectors.groupingBy(index -> getShard(fileId, index)))
+                .entrySet()
+                .stream()
+                .map(entry -> entry.getKey()
+                        .sendCommand(connection -> connection.unlink(entry.getValue().stream()
+                                .map(index -> getKey(fileId, index))
+                                .toArray(byte[][]::new))))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    @Override
+    public void waitForRedundancy() {
+        pendingWrites.forEach(CompletableFuture::join);
+        List<CompletableFuture<Long>> replicaCounts = shards.stream()
+                .map(shard -> shard.sendCommand(connection -> connection.waitReplicas(1, TIMEOUT_MILLIS / 2)))
+                .toList();
+        if (replicaCounts.stream().anyMatch(replicaCount -> replicaCount.join() < 1)) {
+            throw new IllegalStateException("WAIT timed out for task " + taskName);
+        }
     }
 
     @Override
@@ -74,22 +105,32 @@ final class ValkeyStore implements SpillStore {
     }
 
     private <T> CompletableFuture<T> sendCommand(int fileId, int valueIndex, BiFunction<Jedis, byte[], T> command) {
-        Shard shard = shards.get(Math.floorMod((long) taskName.hashCode() + fileId + valueIndex, shards.size()));
-        byte[] key = (taskName + "/" + fileId + "/" + valueIndex).getBytes(StandardCharsets.UTF_8);
-        return CompletableFuture.supplyAsync(() -> command.apply(shard.connection(), key), shard.executor());
+        return getShard(fileId, valueIndex)
+                .sendCommand(connection -> command.apply(connection, getKey(fileId, valueIndex)));
     }
 
-    private static CompletableFuture<Long> waitForReplica(Shard shard) {
-        return CompletableFuture.supplyAsync(
-                () -> shard.connection().waitReplicas(1, TIMEOUT_MILLIS / 2), shard.executor());
+    private Shard getShard(int fileId, int valueIndex) {
+        return shards.get(Math.floorMod((long) taskName.hashCode() + fileId + valueIndex, shards.size()));
+    }
+
+    private byte[] getKey(int fileId, int valueIndex) {
+        return (taskName + "/" + fileId + "/" + valueIndex).getBytes(StandardCharsets.UTF_8);
+    }
+
+    private synchronized byte[] acquireArray() {
+        while (!pendingWrites.isEmpty()
+                && (pendingWrites.element().isDone() || pendingWrites.size() >= MAX_PENDING_WRITES)) {
+            byte[] array = pendingWrites.remove().join();
+            if (array.length == VALUE_BYTES) {
+                return array;
+            }
+        }
+        return new byte[VALUE_BYTES];
     }
 
     private final class ValueWriter extends OutputStream {
         private final int fileId;
-        /** Each write completes with its array, which is then reused. */
-        private final Queue<CompletableFuture<byte[]>> pendingWrites = new ArrayDeque<>();
-
-        private ByteBuffer buffer = ByteBuffer.allocate(VALUE_BYTES);
+        private ByteBuffer buffer = ByteBuffer.wrap(acquireArray());
         private int valueCount;
 
         ValueWriter(int fileId) {
@@ -106,10 +147,7 @@ final class ValkeyStore implements SpillStore {
             for (int position = offset; position < offset + length; ) {
                 if (!buffer.hasRemaining()) {
                     storeValue(buffer.array());
-                    buffer = ByteBuffer.wrap(
-                            pendingWrites.size() < MAX_PENDING_WRITES
-                                    ? new byte[VALUE_BYTES]
-                                    : pendingWrites.remove().join());
+                    buffer = ByteBuffer.wrap(acquireArray());
                 }
                 int count = Math.min(buffer.remaining(), offset + length - position);
                 buffer.put(source, position, count);
@@ -120,11 +158,6 @@ final class ValkeyStore implements SpillStore {
         @Override
         public void close() {
             storeValue(Arrays.copyOf(buffer.array(), buffer.position()));
-            pendingWrites.forEach(CompletableFuture::join);
-            if (shards.stream().map(ValkeyStore::waitForReplica).toList().stream()
-                    .anyMatch(replicaCount -> replicaCount.join() < 1)) {
-                throw new IllegalStateException("WAIT timed out for file " + fileId);
-            }
             valueCounts.put(fileId, valueCount);
         }
 

@@ -29,6 +29,9 @@ final class Workload {
 
         /** Returns true while the attempt must keep its files. */
         boolean hasPendingFaults() throws IOException;
+
+        /** Waits until the store's local server has placed all acknowledged bytes, and returns that time. */
+        long waitForPlacementNanos() throws IOException;
     }
 
     /** Opens the store, which counts as spill time. */
@@ -110,6 +113,13 @@ final class Workload {
             for (Run run : runs) {
                 writeRuns(store, List.of(run));
             }
+        }
+        if (task.waitsForRedundancy()) {
+            long startNanos = System.nanoTime();
+            store.waitForRedundancy();
+            long nanos = System.nanoTime() - startNanos + checkpoints.waitForPlacementNanos();
+            blockedNanos += nanos;
+            writeNanos += nanos;
         }
         if (!checkpoints.onWritten()) {
             return false;

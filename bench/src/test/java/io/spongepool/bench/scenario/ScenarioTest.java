@@ -20,7 +20,9 @@ class ScenarioTest {
     @ParameterizedTest
     @MethodSource("listBuiltInNames")
     void parsesAndDocumentsBuiltInScenario(String name) throws IOException {
-        assertThat(parseVariants(name, Map.of())).isNotEmpty();
+        // scaled is only a parent.
+        assertThat(parseVariants(name.equals("scaled") ? "herd" : name, Map.of()))
+                .isNotEmpty();
         assertThat(Files.readString(Path.of("../docs/benchmarks.md"))).contains("`" + name + "`");
     }
 
@@ -63,8 +65,8 @@ class ScenarioTest {
 
     @Test
     void overridesVariantsAndIgnoresSpaces() throws IOException {
-        assertThat(parseVariants("small", Map.of("tasks.files.size ", " 1 MiB", " tasks.files.scans", " 2 ")))
-                .hasSize(5)
+        assertThat(parseVariants("peers", Map.of("tasks.reducer.size ", " 1 MiB", " tasks.reducer.scans", " 2 ")))
+                .hasSize(2)
                 .extracting(variant -> variant.tasks().get(0).sizeBytes())
                 .containsOnly(1L << 20);
     }
@@ -129,6 +131,6 @@ class ScenarioTest {
     }
 
     private static List<Scenario> parseVariants(String source, Map<String, String> overrides) throws IOException {
-        return Scenario.loadVariants(source, overrides, List.of());
+        return Scenario.parseAll(Scenario.loadVariants(source, overrides, List.of(), List.of()));
     }
 }

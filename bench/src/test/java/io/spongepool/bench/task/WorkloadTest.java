@@ -110,6 +110,11 @@ class WorkloadTest {
             }
 
             @Override
+            public long waitForPlacementNanos() {
+                return 0;
+            }
+
+            @Override
             public boolean hasPendingFaults() throws IOException {
                 if (remainingFaultQueries > 0 && --remainingFaultQueries == 0) {
                     try (FileChannel file = FileChannel.open(directory.resolve("task-3"), StandardOpenOption.WRITE)) {
