@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Queries and controls the local node. Any user may query it. The other methods throw {@link
@@ -30,8 +31,14 @@ public final class AdminClient implements Closeable {
      * @throws NodeUnavailableException at once if no node listens, or after 5 seconds if it does not answer
      */
     public static AdminClient open(Path socket) throws IOException {
-        AdminClient client = new AdminClient(new NodeConnection(socket));
-        client.sendRequest(new Request(MessageType.PING));
+        AdminClient client = new AdminClient(new NodeConnection(socket, new ReentrantLock()));
+        client.connection.start();
+        try {
+            client.sendRequest(new Request(MessageType.PING));
+        } catch (IOException e) {
+            client.close();
+            throw e;
+        }
         client.connection.setTimeoutMillis(REPLY_TIMEOUT_MILLIS);
         return client;
     }

@@ -1,255 +1,290 @@
 package io.spongepool.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spongepool.protocol.FrameHeader;
-import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
-/** Fills one file's buffers with checksummed blocks and sends them as appends. Guarded by the session's lock. */
-final class AppendPipeline implements BufferPool.Holder {
-    /** Sizes double from here, so that the node copies the start of a short file while the task produces the rest. */
-    private static final int INITIAL_APPEND_BYTES = 256 << 10;
+/** Fills one file's buffers with checksummed blocks and sends them as appends. Hold the stream's lock for every call. */
+final class AppendPipeline extends BufferHolder {
+    private static final int INITIAL_BUFFER_BYTES = 64 << 10;
 
-    /** Small appends are sent together, which saves system calls and wake-ups of the node. */
-    private static final int MIN_BATCH_BYTES = 256 << 10;
+    private final CRC32 crc = new CRC32();
+    private final UnacknowledgedAppends appends;
+    private final @Nullable OutputStream overflow;
 
-    private final SpillFile file;
-    private final SpillSession session;
-    private final NodeConnection connection;
-    private final CRC32 checksum = new CRC32();
-    private @Nullable TransferBuffer currentBuffer;
-    private long submittedOffset;
-    private long bufferEndOffset;
-    private long acknowledgedOffset;
-    private int pendingCount;
-    private @Nullable RequestFailure firstFailure;
-    private boolean failureReported;
+    /** Changed under both locks. */
+    private @Nullable TransferBuffer buffer;
 
-    AppendPipeline(SpillFile file) {
-        this.file = file;
-        this.session = file.session;
-        this.connection = session.connection;
-        session.blockFormat.startChecksum(checksum, file.id, 0);
+    /** The buffer, positioned at the next byte and limited to the current block's payload. */
+    private ByteBuffer view = NO_BYTES;
+
+    /** The file offset of the buffer, or of the next one. */
+    private long bufferOffset;
+
+    /** Where the bytes begin that {@link #crc} does not cover yet. */
+    private int uncheckedIndex;
+
+    private boolean overflowing;
+
+    /** What the first failed write has thrown. The file lacks bytes that the caller has passed. */
+    private @Nullable Throwable writeFailure;
+
+    AppendPipeline(SpillFile file, @Nullable OutputStream overflow) {
+        super(file);
+        this.overflow = overflow;
+        this.appends = new UnacknowledgedAppends(file, overflow != null);
     }
 
-    /** Appends a range of {@code array}. */
-    void writeBytes(byte[] array, int index, int length) throws IOException {
+    /**
+     * Returns a buffer with room for at least one byte, or null if the bytes go to {@link #getOverflow}. After filling
+     * it, call {@link #commitBytes}. The caller has {@code callBytes} left to write.
+     */
+    @Nullable
+    ByteBuffer awaitSpace(int callBytes) throws IOException {
         checkWritable();
-        for (int endIndex = index + length; index < endIndex; ) {
-            ByteBuffer target = awaitBuffer(endIndex - index);
-            int count = Math.min(endIndex - index, BlockFormat.getRemainingPayloadBytes(file.endOffset));
-            target.position(getBufferedBytes());
-            target.put(array, index, count);
-            checksum.update(array, index, count);
-            index += count;
-            advanceOffset(target, count);
+        while (!overflowing && !view.hasRemaining()) {
+            advanceBuffer(callBytes);
+            checkWritable();
         }
+        return overflowing ? null : view;
     }
 
-    /** Appends the remaining bytes of {@code source}. */
-    void writeBytes(ByteBuffer source) throws IOException {
-        checkWritable();
-        for (int limit = source.limit(); source.hasRemaining(); ) {
-            ByteBuffer target = awaitBuffer(source.remaining());
-            int count = Math.min(source.remaining(), BlockFormat.getRemainingPayloadBytes(file.endOffset));
-            source.limit(source.position() + count);
-            target.position(getBufferedBytes());
-            target.put(source.duplicate());
-            checksum.update(source);
-            source.limit(limit);
-            advanceOffset(target, count);
+    /** Accounts for the bytes that were put in the buffer of {@link #awaitSpace}. */
+    void commitBytes() {
+        if (!view.hasRemaining()) {
+            int checksum = updateChecksum();
+            crc.reset();
+            view.limit(view.position() + Integer.BYTES);
+            view.putInt(checksum);
+            uncheckedIndex = view.position();
+            view.limit(Math.min(view.capacity(), uncheckedIndex + BlockFormat.PAYLOAD_BYTES));
+        }
+        file.endOffset.lazySet(bufferOffset + view.position());
+    }
+
+    OutputStream getOverflow() {
+        return requireNonNull(overflow);
+    }
+
+    /** Makes all later calls fail, because an earlier one has thrown {@code cause}. */
+    void recordFailure(Throwable cause) {
+        writeFailure = writeFailure == null ? cause : writeFailure;
+    }
+
+    /** Throws if a write has failed. After a refusal, changes to the overflow stream if there is one. */
+    void checkWritable() throws IOException {
+        file.checkUsable();
+        RequestFailure failure = appends.getFailure();
+        if (failure != null && !overflowing) {
+            flushBuffer(0);
+            file.endOffset.set(appends.getAcknowledgedOffset());
+            if (!appends.hasRefusedBytes()) {
+                throw failure.toException();
+            }
+            moveToOverflow();
+        }
+        if (writeFailure != null) {
+            throw new IOException("An earlier write to " + file + " failed: " + writeFailure, writeFailure);
         }
     }
 
     /** Waits until all bytes are acknowledged. */
     void awaitAcknowledgment() throws IOException {
         checkWritable();
-        awaitAppends(0);
+        flushBuffer(0);
         checkWritable();
     }
 
-    /** Seals the file, after a failure at its acknowledged length. Throws that failure unless a call already has. */
+    /** Seals the file. After a failure, seals it at its acknowledged length, marks it as truncated and throws. */
     void sealFile() throws IOException {
-        if (file.state == SpillFile.State.DELETED || (failureReported && !connection.isUsable())) {
-            return;
-        }
-        file.checkUsable();
-        awaitAppends(FrameHeader.SEAL);
-        RequestFailure writeFailure = firstFailure;
-        if (writeFailure != null) {
-            firstFailure = null;
-            awaitAppends(FrameHeader.SEAL);
-        }
-        unregisterHolder();
-        checkWritable();
-        file.setState(SpillFile.State.SEALED);
-        if (writeFailure != null && !failureReported) {
-            throw writeFailure.toException();
+        boolean whole = false;
+        try {
+            file.checkUsable();
+            if (writeFailure != null || !sealInBackground()) {
+                flushBuffer(FrameHeader.SEAL);
+                if (appends.getFailure() != null) {
+                    appends.sealAcknowledgedBytes();
+                }
+                checkWritable();
+            }
+            whole = true;
+        } catch (IOException e) {
+            if (file.state != SpillFile.State.DELETED) {
+                throw e;
+            }
+        } finally {
+            if (!whole) {
+                file.endOffset.set(appends.getAcknowledgedOffset());
+            }
+            file.finishWriting(whole);
+            releaseResources();
         }
     }
 
     @Override
-    public boolean evictBuffers() {
-        if (file.state == SpillFile.State.DELETED) {
-            discardBuffer();
-        } else if (!trySubmitAppend(0)) {
-            return false;
-        }
-        unregisterHolder();
-        return true;
+    int getHeldBytes() {
+        return appends.getRefusedBytes() + (buffer == null ? 0 : buffer.getCapacity());
     }
 
-    private int getBufferedBytes() {
-        return (int) (file.endOffset - submittedOffset);
-    }
-
-    private void advanceOffset(ByteBuffer target, int count) throws IOException {
-        file.endOffset += count;
-        if (BlockFormat.getRemainingPayloadBytes(file.endOffset) == 0) {
-            target.putInt(getBufferedBytes(), (int) checksum.getValue());
-            file.endOffset += Integer.BYTES;
-            session.blockFormat.startChecksum(checksum, file.id, file.endOffset);
-            if (file.endOffset == bufferEndOffset) {
-                awaitSubmission(0);
-                if (connection.getUnsentTransferBytes() >= MIN_BATCH_BYTES) {
-                    connection.awaitSent();
-                }
-                checkWritable();
+    @Override
+    void evictBuffers() {
+        boolean refused;
+        memory.lock.lock();
+        try {
+            submitBuffer(0);
+            connection.sendBatch();
+            if (!file.isUsable()) {
+                appends.discardRefusedBytes();
             }
+            refused = appends.getRefusedBytes() > 0;
+        } finally {
+            memory.lock.unlock();
+        }
+        if (refused) {
+            moveToOverflow();
         }
     }
 
-    /** Returns a buffer with room for the rest of the current block. The caller has {@code callBytes} left to write. */
-    private ByteBuffer awaitBuffer(int callBytes) throws IOException {
-        while (currentBuffer == null || file.endOffset == bufferEndOffset) {
-            if (!trySubmitAppend(0) || !tryAllocateBuffer(callBytes)) {
-                connection.awaitProgress();
-                checkWritable();
-            }
-        }
-        return currentBuffer.bytes;
-    }
-
-    private boolean tryAllocateBuffer(int callBytes) {
-        file.bufferHolders.add(this);
-        // Evicted writers count too; otherwise each eviction would enlarge the buffers and so cause the next one.
-        int shareBytes = session.appendPool.registerHolder(this, session.openWriterCount);
-        // A buffer that this call fills is not held between calls, so it may exceed the share.
-        int maxBytes = Math.min(Math.max(shareBytes, callBytes), ProtocolLimits.MAX_TRANSFER_BYTES);
-        int size = Integer.highestOneBit((int)
-                Math.max(BlockFormat.BLOCK_BYTES, Math.min(maxBytes, Math.max(INITIAL_APPEND_BYTES, file.endOffset))));
-        // Waiting for the window before filling keeps a single stream within the shared part of the pool.
-        if (!connection.hasWindow(MessageType.APPEND, size)) {
-            return false;
-        }
-        do {
-            currentBuffer = session.appendPool.allocateBuffer(size);
-        } while (currentBuffer == null && isWindowMostlyFree() && session.appendPool.evictHolder(this));
-        // The second bound keeps large appends from spanning the node's chunks.
-        bufferEndOffset = Math.min(
-                (file.endOffset + size) & -BlockFormat.BLOCK_BYTES,
-                (file.endOffset + ProtocolLimits.MAX_TRANSFER_BYTES) & -ProtocolLimits.MAX_TRANSFER_BYTES);
-        return currentBuffer != null;
-    }
-
-    /** Otherwise replies will free buffers, and an eviction would only split other writers' appends. */
-    private boolean isWindowMostlyFree() {
-        return connection.hasWindow(MessageType.APPEND, connection.getWindowBytes() / 4 * 3);
-    }
-
-    private void awaitAppends(int flags) throws IOException {
-        awaitSubmission(flags);
-        while (pendingCount > 0) {
-            connection.awaitProgress();
-        }
-        file.checkUsable();
-    }
-
-    private void awaitSubmission(int flags) throws IOException {
-        while (!trySubmitAppend(flags)) {
-            connection.awaitProgress();
-            file.checkUsable();
-        }
-    }
-
-    /** Queues the buffered bytes, if any, and returns false if the window has no room for them. */
-    private boolean trySubmitAppend(int flags) {
-        // An empty file needs nothing from the node.
-        if (firstFailure != null || file.endOffset == 0 || (currentBuffer == null && flags == 0)) {
-            return true;
-        }
-        if (!connection.hasWindow(MessageType.APPEND, getBufferedBytes())) {
-            return false;
-        }
-        session.submitTransfer(new AppendRequest(flags));
-        currentBuffer = null;
-        submittedOffset = file.endOffset;
-        file.submitted = true;
-        pendingCount++;
-        return true;
-    }
-
-    private void checkWritable() throws IOException {
-        failureReported |= firstFailure != null;
-        file.checkUsable();
-        if (firstFailure != null) {
-            throw firstFailure.toException();
-        }
-    }
-
-    private void discardBuffer() {
-        if (currentBuffer != null) {
-            session.appendPool.releaseBuffer(currentBuffer);
-            currentBuffer = null;
-        }
-    }
-
-    private void unregisterHolder() {
-        session.appendPool.removeHolder(this);
-        file.bufferHolders.remove(this);
-    }
-
-    private final class AppendRequest extends Request {
-        private final int endChecksum = (int) checksum.getValue();
-
-        AppendRequest(int appendFlags) {
-            super(MessageType.APPEND);
-            flags = appendFlags;
-            fileId = file.id;
-            offset = submittedOffset;
-            length = getBufferedBytes();
-            buffer = currentBuffer;
-        }
-
-        /** The replay of a first append would create a deleted file again. */
-        @Override
-        boolean isReplayable() {
-            return file.state != SpillFile.State.DELETED;
-        }
-
-        @Override
-        void onComplete() {
-            pendingCount--;
-            if (buffer != null) {
-                session.appendPool.releaseBuffer(buffer);
-            }
-            if (firstFailure != null) {
+    /** Sends the full buffer, if any, and obtains the next one. */
+    private void advanceBuffer(int callBytes) throws IOException {
+        memory.lock.lock();
+        try {
+            int shareBytes = session.getWriterShareBytes(this, view.position());
+            if (bufferOffset == 0 && buffer != null && enlargeFirstBuffer(buffer, shareBytes, callBytes)) {
                 return;
             }
-            if (failure != null) {
-                firstFailure = failure;
-                discardBuffer();
-                submittedOffset = acknowledgedOffset;
-                file.endOffset = acknowledgedOffset;
-            } else if (offset + length > acknowledgedOffset) {
-                session.acknowledgedBytes +=
-                        BlockFormat.toPosition(offset + length) - BlockFormat.toPosition(acknowledgedOffset);
-                acknowledgedOffset = offset + length;
-                file.tailChecksum = endChecksum;
+            submitBuffer(0);
+            connection.sendBatch();
+            while (session.isAppendWindowFull()) {
+                connection.awaitProgress();
+                file.checkUsable();
             }
+            // Large appends do not span the node's chunks.
+            int blockIndex = (int) (bufferOffset % BlockFormat.BLOCK_BYTES);
+            int chunkBytes =
+                    ProtocolLimits.MAX_TRANSFER_BYTES - (int) (bufferOffset % ProtocolLimits.MAX_TRANSFER_BYTES);
+            TransferBuffer next = memory.awaitBuffer(
+                    this,
+                    session.appendPool,
+                    Math.min(chunkBytes, chooseBufferBytes(bufferOffset, shareBytes, callBytes)));
+            setBuffer(next, Math.min(chunkBytes, next.getCapacity() - blockIndex));
+        } finally {
+            memory.lock.unlock();
+        }
+    }
+
+    /** Keeps a small file in one buffer, which the cache can take. */
+    private boolean enlargeFirstBuffer(TransferBuffer first, int shareBytes, int callBytes) {
+        int length = view.position();
+        int bytes = Math.min(SmallFileCache.MAX_FILE_BYTES, chooseBufferBytes(4L * length, shareBytes, 0));
+        TransferBuffer larger = bytes > length && length + (long) callBytes <= SmallFileCache.MAX_FILE_BYTES
+                ? memory.allocateBuffer(session.appendPool, bytes)
+                : null;
+        if (larger == null) {
+            return false;
+        }
+        setBuffer(larger, larger.getCapacity());
+        memory.lock.unlock();
+        try {
+            view.clear();
+            view.put(first.createView(length)).limit(length + BlockFormat.PAYLOAD_BYTES);
+            uncheckedIndex = length;
+        } finally {
+            memory.lock.lock();
+            first.release();
+        }
+        return true;
+    }
+
+    private static int chooseBufferBytes(long preferredBytes, int shareBytes, int callBytes) {
+        long bytes = Math.min(Math.max(INITIAL_BUFFER_BYTES, preferredBytes), shareBytes);
+        // A buffer that this call fills is not held between calls, so it may exceed the share.
+        bytes = Math.min(ProtocolLimits.MAX_TRANSFER_BYTES, Math.max(bytes, callBytes));
+        return Math.max(BlockFormat.BLOCK_BYTES, Integer.highestOneBit((int) bytes));
+    }
+
+    private void setBuffer(TransferBuffer next, int length) {
+        buffer = next;
+        view = next.createView(length);
+        view.limit(BlockFormat.getRemainingPayloadBytes(bufferOffset));
+        uncheckedIndex = 0;
+    }
+
+    /** Adds the unchecked bytes to the CRC, and returns the checksum of the current block so far. */
+    private int updateChecksum() {
+        int endIndex = view.position();
+        if (uncheckedIndex < endIndex) {
+            view.limit(endIndex).position(uncheckedIndex);
+            crc.update(view);
+            uncheckedIndex = endIndex;
+        }
+        return session.blockFormat.computeChecksum(crc, file.id, bufferOffset + endIndex);
+    }
+
+    /** Hands a file that the node has not seen to the cache and sends it, or returns false. */
+    private boolean sealInBackground() {
+        int length = view.position();
+        if (bufferOffset > 0 || buffer == null || length == 0 || length > SmallFileCache.MAX_FILE_BYTES) {
+            return false;
+        }
+        memory.lock.lock();
+        try {
+            buffer.trimCapacity(length);
+            // After a refusal, the caller should learn of the next one.
+            if (session.refused || !file.isUsable() || !memory.cache.addFile(file, buffer)) {
+                return false;
+            }
+            submitBuffer(FrameHeader.SEAL);
+            connection.sendBatch();
+            return true;
+        } finally {
+            memory.lock.unlock();
+        }
+    }
+
+    /** Sends the buffered bytes and waits until no append is pending. */
+    private void flushBuffer(int flags) throws IOException {
+        memory.lock.lock();
+        try {
+            submitBuffer(flags);
+            appends.awaitReplies();
+        } finally {
+            memory.lock.unlock();
+        }
+    }
+
+    /** Queues the buffered bytes, if any, and gives up the buffer. Hold the memory's lock. */
+    private void submitBuffer(int flags) {
+        int length = view.position();
+        int checksum = updateChecksum();
+        TransferBuffer bytes = buffer;
+        buffer = null;
+        view = NO_BYTES;
+        uncheckedIndex = 0;
+        if (bytes != null && (length == 0 || !file.isUsable())) {
+            bytes.release();
+            bytes = null;
+        }
+        // An empty file needs nothing from the node.
+        if (bytes != null || (flags != 0 && bufferOffset > 0 && file.isUsable())) {
+            appends.submitAppend(bufferOffset, bytes, length, flags, checksum);
+            bufferOffset += length;
+        }
+    }
+
+    private void moveToOverflow() {
+        overflowing = true;
+        file.endOffset.set(appends.getAcknowledgedOffset());
+        try {
+            appends.writeRefusedBytes(getOverflow());
+        } catch (IOException | RuntimeException | Error e) {
+            recordFailure(e);
         }
     }
 }

@@ -1,22 +1,21 @@
 package io.spongepool.client;
 
 import io.spongepool.protocol.SessionId;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 
 /**
- * The layout of a file as the node stores it: blocks of payload followed by a CRC32 over the session id, file id,
- * block offset and payload. A partial last block has no trailer; its checksum stays in the client. A <i>position</i>
- * counts payload bytes and an <i>offset</i> counts stored bytes.
+ * The layout of a file as the node stores it: blocks of payload, each followed by the payload's CRC32 combined with a
+ * hash of the session id, file id and block offset. A partial last block has no trailer; its checksum stays in the
+ * client. A <i>position</i> counts payload bytes and an <i>offset</i> counts stored bytes. Immutable.
  */
 final class BlockFormat {
     static final int BLOCK_BYTES = 4096;
     static final int PAYLOAD_BYTES = BLOCK_BYTES - Integer.BYTES;
 
-    private final ByteBuffer identity = ByteBuffer.allocate(4 * Long.BYTES);
+    private final long sessionHash;
 
     BlockFormat(SessionId sessionId) {
-        identity.putLong(sessionId.high()).putLong(sessionId.low());
+        sessionHash = sessionId.high() ^ sessionId.low();
     }
 
     static long toOffset(long position) {
@@ -32,11 +31,15 @@ final class BlockFormat {
         return PAYLOAD_BYTES - (int) (offset & (BLOCK_BYTES - 1));
     }
 
-    /** Resets {@code checksum} to cover the identity of the block at {@code offset}. */
-    void startChecksum(CRC32 checksum, long fileId, long offset) {
-        checksum.reset();
-        checksum.update(identity.putLong(2 * Long.BYTES, fileId)
-                .putLong(3 * Long.BYTES, offset)
-                .array());
+    /** Returns the checksum of the block that contains {@code offset}, given the CRC of its payload. */
+    int computeChecksum(CRC32 payloadCrc, long fileId, long offset) {
+        return (int) (payloadCrc.getValue() ^ mixBits(mixBits(sessionHash + fileId) + offset / BLOCK_BYTES));
+    }
+
+    /** The finalizer of SplitMix64. */
+    private static long mixBits(long value) {
+        long bits = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
+        return bits ^ (bits >>> 31);
     }
 }

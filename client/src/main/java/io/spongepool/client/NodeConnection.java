@@ -5,155 +5,165 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
-import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.WireText;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedSelectorException;
-import java.nio.channels.Selector;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pipelined requests to a node, across its restarts. There is no I/O thread: one waiting caller selects and completes
- * the requests of all callers, while the others wait for its signal. Hold {@link #lock} for every call. Methods named
- * {@code await...} release it while they wait, ignore interrupts and preserve the interrupt status.
+ * Pipelined requests to a node, across its restarts. One daemon thread connects and receives, and another sends. Hold
+ * {@link #lock} for every call unless it says otherwise. Methods named {@code await...} and {@code send...} may release
+ * it; they ignore interrupts and preserve the interrupt status.
  */
-final class NodeConnection implements FrameChannel.Listener {
+final class NodeConnection implements Runnable {
     /** How long a node may be silent before the first reply. */
     static final int OPEN_TIMEOUT_MILLIS = 5_000;
 
-    private static final int POLL_MILLIS = 1_000;
-    private static final int RECONNECT_MILLIS = 50;
+    private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** Kept free for the requests that manage the connection. */
-    private static final int RESERVED_REQUESTS = 8;
+    /** Requests that no caller waits for are sent together, which saves system calls and wake-ups of the node. */
+    private static final int BATCH_BYTES = 256 << 10;
 
-    /** Restores a session on a new socket. */
-    interface Reattachment {
-        /** Discards the state of the lost socket, and returns the request to send first on the next one. */
-        Request prepareReattachment();
+    private static final int BATCH_REQUESTS = 64;
+
+    /** The session that the connection serves. Its methods run with the lock held. */
+    interface Listener {
+        /** Discards the state of the lost transport. */
+        void onDisconnect();
+
+        /** Returns the request to send first on the next transport. */
+        Request createAttachRequest();
+
+        /** Runs about once a second while the node is connected. */
+        void onTick();
     }
 
-    final ReentrantLock lock = new ReentrantLock();
+    final ReentrantLock lock;
     final Path socket;
 
-    private final Condition progress = lock.newCondition();
-    private final Selector selector;
-
-    /** In submission order, which a replay preserves. */
-    private final Map<Long, Request> pendingRequests = new LinkedHashMap<>();
-
-    /** Pending requests of a lost socket that do not fit the new socket's window yet, and are not charged to it. */
-    private final Queue<Request> replayQueue = new ArrayDeque<>();
-
-    private @Nullable FrameChannel channel;
-    private @Nullable Reattachment reattachment;
-    private @Nullable RequestFailure failure;
+    private final Condition progress;
+    private final Condition reconnectWakeup;
+    private final RequestQueue requests = new RequestQueue();
+    private final Thread receivingThread;
+    private volatile @Nullable RequestFailure failure;
+    private Transport transport = new Transport();
+    private @Nullable FrameSender sender;
+    private @Nullable Listener listener;
     private @Nullable Request ping;
     private int timeoutMillis = OPEN_TIMEOUT_MILLIS;
-    private int windowBytes = ProtocolLimits.getWindowBytes(ProtocolVersion.MIN_VERSION);
-    private boolean selecting;
-    private long nextRequestId = 1;
-    private int pendingAppendBytes;
-    private int pendingReadBytes;
+    private volatile int version;
+    private int lossCount;
+    private int waiterCount;
+    private boolean sentRequests;
+
+    /** Whether the current transport has delivered a reply, and whether a caller has waited for it. */
+    private boolean answered;
+
+    private boolean awaited;
+    private boolean reconnectingSlowly;
     private long silentNanos;
+    private long lastWakeupNanos;
     private long blockedNanos;
 
-    NodeConnection(Path socket) throws IOException {
+    NodeConnection(Path socket, ReentrantLock lock) {
         this.socket = socket;
-        selector = Selector.open();
-        try {
-            channel = new FrameChannel(socket, selector, this);
-        } catch (IOException e) {
-            selector.close();
-            throw createUnavailableFailure(e.getMessage()).toException();
-        }
+        this.lock = lock;
+        progress = lock.newCondition();
+        reconnectWakeup = lock.newCondition();
+        receivingThread = createThread(this, "spongepool-receive");
+    }
+
+    /** Starts connecting. A failure is reported to the first request. */
+    void start() {
+        receivingThread.start();
     }
 
     void setTimeoutMillis(int timeoutMillis) {
         this.timeoutMillis = timeoutMillis;
     }
 
-    /** Makes the connection survive the loss of its socket. */
-    void enableReattachment(Reattachment reattachment) {
-        this.reattachment = reattachment;
+    /** Makes the connection survive the loss of its transport. */
+    void enableReattachment(Listener sessionListener) {
+        listener = sessionListener;
     }
 
-    int getWindowBytes() {
-        return windowBytes;
+    /** Returns the protocol version, or 0 while the node is not connected. */
+    int getVersion() {
+        return version;
     }
 
-    int getUnsentTransferBytes() {
-        return channel == null ? 0 : channel.getUnsentTransferBytes();
+    /** Returns the number of lost transports and failed attempts to connect. */
+    int getLossCount() {
+        return lossCount;
     }
 
     long getBlockedNanos() {
         return blockedNanos;
     }
 
+    /** Returns whether the connection has timed out on a node that may still read its requests. */
+    boolean hasAbandonedRequests() {
+        return sentRequests && hasTimedOut();
+    }
+
+    /** Needs no lock. */
     boolean isUsable() {
         return failure == null;
     }
 
-    boolean hasTimedOut() {
-        return TimeUnit.NANOSECONDS.toMillis(silentNanos) >= timeoutMillis;
-    }
-
-    boolean isConnected() {
-        return channel != null;
-    }
-
+    /** Needs no lock. */
     void checkUsable() throws IOException {
-        if (failure != null) {
-            throw failure.toException();
+        RequestFailure cause = failure;
+        if (cause != null) {
+            throw cause.toException();
         }
     }
 
-    /** Returns whether a request for {@code length} bytes fits the protocol's windows. */
-    boolean hasWindow(MessageType type, int length) {
-        return pendingRequests.size() < ProtocolLimits.MAX_PENDING_REQUESTS - RESERVED_REQUESTS
-                && (replayQueue.isEmpty() || (type != MessageType.APPEND && type != MessageType.READ))
-                && hasWindowBytes(type, length);
-    }
-
-    /** Queues {@code request} without I/O. The caller has checked {@link #checkUsable} and {@link #hasWindow}. */
+    /** Queues {@code request}, or fails it if the connection has ended. Follow it with a send or a wait. */
     void submitRequest(Request request) {
-        request.id = nextRequestId++;
-        pendingRequests.put(request.id, request);
-        chargeWindow(request, request.length);
-        if (channel != null) {
-            channel.enqueueRequest(request);
+        if (failure == null) {
+            requests.addLast(request);
+        } else {
+            RequestQueue.completeRequest(request, failure);
         }
     }
 
-    /** Waits for room in the window and queues {@code request}. */
-    void awaitSubmission(Request request) throws IOException {
-        checkUsable();
-        while (!hasWindow(request.type, request.length)) {
-            awaitProgress();
+    /** Sends the queued requests now if they fill a batch, and otherwise within a millisecond. */
+    void sendBatch() {
+        if (sender != null
+                && (requests.getUnsentCount() >= BATCH_REQUESTS || requests.getUnsentTransferBytes() >= BATCH_BYTES)) {
+            sender.sendNow();
+        } else {
+            scheduleSend();
         }
-        submitRequest(request);
+    }
+
+    void sendNow() {
+        if (sender != null) {
+            sender.sendNow();
+        }
+    }
+
+    /** Has the queued requests sent within a millisecond, and keeps the lock. */
+    void scheduleSend() {
+        if (sender != null) {
+            sender.sendSoon();
+        }
     }
 
     /** Sends {@code request} and returns the body of its reply. */
     ByteBuffer awaitReply(Request request) throws IOException {
-        awaitSubmission(request);
+        submitRequest(request);
         while (!request.complete) {
-            awaitEvent();
+            checkUsable();
+            awaitEvent(PING_NANOS);
         }
         if (request.failure != null) {
             throw request.failure.toException();
@@ -161,30 +171,21 @@ final class NodeConnection implements FrameChannel.Listener {
         return request.replyBody;
     }
 
-    /** Waits until the socket has accepted all queued requests, or is lost. */
-    void awaitSent() throws IOException {
-        if (channel != null && channel.hasUnsentBytes()) {
-            long startNanos = System.nanoTime();
-            transferFrames(false);
-            blockedNanos += System.nanoTime() - startNanos;
-        }
-        while (channel != null && channel.hasUnsentBytes()) {
-            awaitEvent();
-        }
-        checkUsable();
-    }
-
     /** Waits until any state may have changed. Callers check their condition in a loop. */
     void awaitProgress() throws IOException {
-        checkUsable();
-        awaitEvent();
-        checkUsable();
+        awaitProgress(PING_NANOS);
     }
 
-    /** Handles what has arrived and tries to replace a lost socket, without waiting. */
-    void pollSocket() {
-        if (!selecting && failure == null) {
-            selectAndTransfer(0);
+    void awaitProgress(long maxNanos) throws IOException {
+        checkUsable();
+        awaitEvent(maxNanos);
+    }
+
+    /** Wakes the waiting callers, and sends what the windows now have room for. */
+    void signalProgress() {
+        progress.signalAll();
+        if (sender != null) {
+            sender.onWindowChanged();
         }
     }
 
@@ -192,230 +193,217 @@ final class NodeConnection implements FrameChannel.Listener {
     void terminate(RequestFailure cause) {
         if (failure == null) {
             failure = cause;
-            closeChannel();
-            closeQuietly(selector);
-            for (Request request : new ArrayList<>(pendingRequests.values())) {
-                completeRequest(request, cause);
-            }
+            transport.close();
             progress.signalAll();
+            reconnectWakeup.signal();
         }
     }
 
-    @Override
-    public void onVersion(int version) {
-        windowBytes = ProtocolLimits.getWindowBytes(version);
-        replayRequests();
+    /** After an OutOfMemoryError, for example, the position in the stream of frames is unknown. */
+    void terminateAfterError(Throwable error) {
+        terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, "The connection to the node failed with " + error));
+    }
+
+    /** Waits, without the lock, until a terminated connection's threads have released their buffers. */
+    void awaitTermination() {
+        joinThread(receivingThread, OPEN_TIMEOUT_MILLIS);
     }
 
     @Override
-    public @Nullable Request findRequest(long requestId) {
-        return pendingRequests.get(requestId);
+    public void run() {
+        lock.lock();
+        try {
+            for (int attemptCount = 0; failure == null; attemptCount++) {
+                serveTransport();
+                attemptCount = answered ? 0 : attemptCount;
+                answered = false;
+                prepareReconnection(attemptCount);
+            }
+        } catch (RuntimeException | Error e) {
+            terminateAfterError(e);
+        } finally {
+            if (listener != null) {
+                listener.onDisconnect();
+            }
+            requests.resetWindows(false, requireNonNull(failure));
+            progress.signalAll();
+            lock.unlock();
+        }
     }
 
-    @Override
-    public void onReply(FrameHeader header, ByteBuffer body) throws ProtocolException {
-        Request request = findRequest(header.requestId());
+    void onReply(FrameHeader header, @Nullable Request request, ByteBuffer body) throws ProtocolException {
         RequestFailure error = header.type() == MessageType.ERROR
                 ? new RequestFailure(ErrorCode.fromCode(header.flags()), WireText.decodeText(body))
                 : null;
-        if (error != null
+        if (request == null && error != null && error.code == ErrorCode.NO_SPACE && listener != null) {
+            // The node has no connection to spare now. The session is intact.
+            transport.close();
+        } else if (error != null
                 && (request == null
                         || request.type == MessageType.ATTACH_SESSION
                         || error.code == ErrorCode.UNKNOWN_SESSION)) {
             terminate(error);
-        } else if (request == null) {
-            throw new ProtocolException("Received a reply to unknown request " + header.requestId());
-        } else {
+        } else if (request != null) {
             // A node that accepts the session and then drops each replay must still reach the timeout.
             if (request.type != MessageType.ATTACH_SESSION) {
-                silentNanos = 0;
+                resetSilence();
             }
             request.replyBody = body;
-            completeRequest(request, error);
-            replayRequests();
+            requests.completeSent(request, error);
+        } else if (header.requestId() == 0) {
+            resetSilence();
+        } else {
+            throw new ProtocolException("Received a reply to unknown request " + header.requestId());
         }
     }
 
-    @SuppressWarnings("WaitNotInLoop") // The callers loop.
-    private void awaitEvent() {
-        long startNanos = System.nanoTime();
-        boolean sending = channel != null && channel.hasUnsentBytes();
-        if (sending) {
-            transferFrames(false);
+    void onTick() {
+        if (listener != null) {
+            listener.onTick();
         }
-        if (sending && (channel == null || !channel.hasUnsentBytes())) {
-            // This is progress that other callers may be waiting for too.
-            wakeSelectingThread();
-        } else if (selecting) {
-            progress.awaitUninterruptibly();
-        } else {
-            int waitMillis = channel == null ? RECONNECT_MILLIS : POLL_MILLIS;
-            selectAndTransfer(waitMillis);
+    }
+
+    /** Connects, and returns when the transport is lost and no thread uses it. */
+    private void serveTransport() {
+        Transport current = transport;
+        FrameSender newSender = new FrameSender(this, requests, current);
+        Thread sendingThread = createThread(newSender, "spongepool-send");
+        IOException loss = null;
+        lock.unlock();
+        try {
+            current.connect(socket);
+            current.getOutput().write(ProtocolVersion.encodePreamble());
+            lock.lock();
+            try {
+                sender = newSender;
+                sentRequests = true;
+                sendingThread.start();
+                newSender.sendNow();
+            } finally {
+                lock.unlock();
+            }
+            receiveReplies(new FrameReceiver(this, requests, current.getInput()));
+        } catch (IOException e) {
+            loss = e;
+        } finally {
+            current.close();
+            newSender.stop();
+            joinThread(sendingThread, 0);
+            lock.lock();
+        }
+        sender = null;
+        if (loss != null && (listener == null || loss instanceof ProtocolException)) {
+            terminate(createUnavailableFailure(loss.getMessage() == null ? loss.toString() : loss.getMessage()));
+        }
+    }
+
+    private void receiveReplies(FrameReceiver receiver) throws IOException {
+        version = receiver.receivePreamble();
+        while (failure == null) {
+            receiver.receiveReplies();
+        }
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // An early attempt is harmless.
+    private void prepareReconnection(int attemptCount) {
+        if (listener == null || failure != null) {
+            return;
+        }
+        version = 0;
+        lossCount++;
+        listener.onDisconnect();
+        requests.resetWindows(true, RequestFailure.CONNECTION_LOST);
+        requests.addFirst(listener.createAttachRequest());
+        progress.signalAll();
+        reconnectingSlowly = attemptCount > 0 && !awaited;
+        awaited = waiterCount > 0;
+        try {
+            // An idle session also reattaches, because a node that cannot see this process would end it.
+            reconnectWakeup.awaitNanos(
+                    attemptCount == 0 ? RECONNECT_NANOS / 50 : reconnectingSlowly ? PING_NANOS : RECONNECT_NANOS);
+        } catch (InterruptedException e) {
+            // The thread is private, and the status would close the next transport.
+        }
+        transport = new Transport();
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // The callers loop.
+    private void awaitEvent(long maxNanos) {
+        long startNanos = System.nanoTime();
+        if (waiterCount == 0) {
+            lastWakeupNanos = startNanos;
+        }
+        if (sender == null || !sender.sendNow()) {
+            if (sender == null && reconnectingSlowly) {
+                reconnectingSlowly = false;
+                reconnectWakeup.signal();
+            }
+            boolean interrupted = Thread.interrupted();
+            waiterCount++;
+            awaited = true;
+            try {
+                progress.awaitNanos(maxNanos);
+            } catch (InterruptedException e) {
+                interrupted = true;
+            } finally {
+                waiterCount--;
+                if (interrupted) {
+                    Thread.currentThread().interrupt();
+                }
+            }
             checkSilence();
         }
         blockedNanos += System.nanoTime() - startNanos;
     }
 
-    private void selectAndTransfer(int waitMillis) {
-        try {
-            selectUnlocked(waitMillis);
-            if (channel == null && failure == null) {
-                reconnect();
-            }
-            transferFrames(true);
-        } catch (IOException | ClosedSelectorException e) {
-            terminate(createUnavailableFailure(e.toString()));
-        } finally {
-            progress.signalAll();
-        }
-    }
-
-    private void selectUnlocked(int waitMillis) throws IOException {
-        long startNanos = System.nanoTime();
-        boolean interrupted = Thread.interrupted();
-        selecting = true;
-        lock.unlock();
-        try {
-            if (waitMillis == 0) {
-                selector.selectNow();
-            } else {
-                selector.select(waitMillis);
-            }
-            selector.selectedKeys().clear();
-        } finally {
-            lock.lock();
-            selecting = false;
-            // A pause of this process must not count as silence of the node.
-            silentNanos += Math.min(System.nanoTime() - startNanos, TimeUnit.MILLISECONDS.toNanos(waitMillis));
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
-        }
-    }
-
     /** Back-pressure can delay a reply for any time, so a ping distinguishes a busy node from a frozen one. */
     private void checkSilence() {
-        long silentMillis = TimeUnit.NANOSECONDS.toMillis(silentNanos);
+        long nowNanos = System.nanoTime();
+        // A pause of this process must not count as silence of the node.
+        silentNanos += Math.min(nowNanos - lastWakeupNanos, PING_NANOS);
+        lastWakeupNanos = nowNanos;
         if (hasTimedOut()) {
             terminate(createUnavailableFailure("no reply for " + timeoutMillis + " ms"));
-        } else if (silentMillis >= POLL_MILLIS
-                && channel != null
-                && reattachment != null
-                && (ping == null || ping.complete)) {
+        } else if (silentNanos >= PING_NANOS && sender != null && listener != null && (ping == null || ping.complete)) {
             ping = new Request(MessageType.PING);
-            submitRequest(ping);
+            requests.addFirst(ping);
+            scheduleSend();
         }
     }
 
-    private void transferFrames(boolean receive) {
-        try {
-            if (receive && channel != null) {
-                channel.receiveReplies();
-            }
-            if (channel != null) {
-                channel.sendRequests();
-            }
-        } catch (IOException e) {
-            if (reattachment == null || e instanceof ProtocolException) {
-                terminate(createUnavailableFailure(e.getMessage()));
-            } else {
-                closeChannel();
-            }
-        } catch (RuntimeException | Error e) {
-            // After an OutOfMemoryError, for example, the position in the stream of frames is unknown.
-            terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, "The session failed with " + e));
-            throw e;
-        }
+    private void resetSilence() {
+        silentNanos = 0;
+        lastWakeupNanos = System.nanoTime();
+        answered = true;
     }
 
-    private void reconnect() {
-        Request attachRequest = requireNonNull(reattachment).prepareReattachment();
-        FrameChannel newChannel;
-        try {
-            newChannel = new FrameChannel(socket, selector, this);
-        } catch (IOException e) {
-            return; // The node is still restarting.
-        }
-        replayQueue.clear();
-        for (Request request : new ArrayList<>(pendingRequests.values())) {
-            if (retainIfReplayable(request)) {
-                replayQueue.add(request);
-            }
-        }
-        channel = newChannel;
-        // After a rollback, the new process has an older protocol version.
-        windowBytes = ProtocolLimits.getWindowBytes(ProtocolVersion.MIN_VERSION);
-        pendingAppendBytes = 0;
-        pendingReadBytes = 0;
-        submitRequest(attachRequest);
-        replayRequests();
+    private boolean hasTimedOut() {
+        return TimeUnit.NANOSECONDS.toMillis(silentNanos) >= timeoutMillis;
     }
 
-    private void replayRequests() {
-        while (channel != null && !replayQueue.isEmpty()) {
-            Request request = replayQueue.element();
-            if (!hasWindowBytes(request.type, request.length)) {
-                return;
-            }
-            chargeWindow(replayQueue.remove(), request.length);
-            if (retainIfReplayable(request)) {
-                channel.enqueueRequest(request);
-            }
-        }
-    }
-
-    /** Returns whether {@code request} is to be sent again, and otherwise fails it. */
-    private boolean retainIfReplayable(Request request) {
-        boolean replayable = request.isReplayable();
-        if (!replayable) {
-            completeRequest(request, createUnavailableFailure("the connection was lost"));
-        }
-        return replayable;
-    }
-
-    private boolean hasWindowBytes(MessageType type, int length) {
-        return (type == MessageType.APPEND ? pendingAppendBytes : pendingReadBytes) + length <= windowBytes;
-    }
-
-    private void completeRequest(Request request, @Nullable RequestFailure error) {
-        pendingRequests.remove(request.id);
-        chargeWindow(request, -request.length);
-        request.failure = error;
-        request.complete = true;
-        request.onComplete();
-    }
-
-    private void chargeWindow(Request request, int bytes) {
-        if (request.type == MessageType.APPEND) {
-            pendingAppendBytes += bytes;
-        } else {
-            pendingReadBytes += bytes;
-        }
-    }
-
-    private void closeChannel() {
-        if (channel != null) {
-            closeQuietly(channel);
-            channel = null;
-            wakeSelectingThread();
-        }
-    }
-
-    private void wakeSelectingThread() {
-        if (selecting) {
-            selector.wakeup();
-        }
-    }
-
-    private RequestFailure createUnavailableFailure(@Nullable String reason) {
+    private RequestFailure createUnavailableFailure(String reason) {
         return new RequestFailure(null, "The Spongepool node at " + socket + " is unavailable: " + reason);
     }
 
-    private static void closeQuietly(Closeable resource) {
-        try {
-            resource.close();
-        } catch (IOException e) {
-            Logger.getLogger(NodeConnection.class.getName()).log(Level.FINE, "Cannot close a descriptor", e);
+    private static Thread createThread(Runnable task, String name) {
+        Thread thread = new Thread(task, name);
+        thread.setDaemon(true);
+        return thread;
+    }
+
+    /** A timeout of 0 means none. */
+    private static void joinThread(Thread thread, long timeoutMillis) {
+        boolean interrupted = Thread.interrupted();
+        while (true) {
+            try {
+                thread.join(timeoutMillis);
+                break;
+            } catch (InterruptedException e) {
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
         }
     }
 }

@@ -4,190 +4,278 @@ import static java.util.Objects.requireNonNull;
 
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
-/** Fetches and verifies consecutive ranges of a file ahead of one input stream. Guarded by the session's lock. */
-final class ReadPipeline implements BufferPool.Holder {
-    private static final int INITIAL_READ_BYTES = 128 << 10;
+/** Fetches and verifies consecutive ranges of a file ahead of one input stream. Hold the stream's lock for its calls. */
+final class ReadPipeline extends BufferHolder {
+    private static final int PAGE_BYTES = Segment.PAGE_BYTES;
+    private static final int INITIAL_READ_AHEAD_BYTES = 1 << 20;
+    private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
     private static final int MAX_READ_BYTES = 512 << 10;
-    private static final int MAX_DEPTH = 4;
 
-    private final SpillFile file;
-    private final SpillSession session;
-    private final NodeConnection connection;
-    private final CRC32 checksum = new CRC32();
+    private final CRC32 crc = new CRC32();
+    private final long endOffset;
 
-    /** Consecutive ranges that start at block boundaries. */
-    private final Deque<ReadRequest> reads = new ArrayDeque<>(MAX_DEPTH);
+    /** Consecutive ranges that start at block boundaries. This and the next fields are guarded by the memory's lock. */
+    private final Deque<ReadRequest> reads = new ArrayDeque<>(4);
 
-    /** Where the current run of sequential access began, and where the range that it last used ends. */
+    private int heldBytes;
+    private int lastCallBytes;
+
+    /** Where the current run of sequential access began, and where the range that it last used begins and ends. */
     private long runStartOffset;
 
+    private long runOffset;
     private long runEndOffset;
 
+    /** The first range once it is complete, and a view of it that ends with the verified block's payload. */
+    private @Nullable ReadRequest current;
+
+    private ByteBuffer view = NO_BYTES;
+    private long verifiedOffset = -1;
+
+    /** Hold the memory's lock. */
     ReadPipeline(SpillFile file) {
-        this.file = file;
-        this.session = file.session;
-        this.connection = session.connection;
+        super(file);
+        endOffset = file.endOffset.get();
+        if (endOffset > 0) {
+            memory.addHolder(this);
+            session.readAhead.addReader(this);
+        }
     }
 
     /**
-     * Copies up to {@code length} verified bytes at {@code offset}, not beyond their block, and returns their count.
+     * Returns the verified bytes from {@code position}, which is before the end, to the end of their block. The result is
+     * valid until the stream's lock is released. The caller has {@code callBytes} left to read.
      */
-    int readBytes(long offset, byte[] target, int index, int length) throws IOException {
-        ReadRequest read = reads.peekFirst();
-        long blockOffset = offset & -BlockFormat.BLOCK_BYTES;
-        if (read == null || read.verifiedOffset != blockOffset) {
-            read = awaitVerifiedBlock(blockOffset, BlockFormat.toOffset(BlockFormat.toPosition(offset) + length));
-        }
-        int count = Math.min(length, BlockFormat.getRemainingPayloadBytes(offset));
-        read.getBytes().position((int) (offset - read.offset));
-        read.getBytes().get(target, index, count);
-        return count;
-    }
-
-    @Override
-    public boolean evictBuffers() {
-        discardReads();
-        session.readPool.removeHolder(this);
-        file.bufferHolders.remove(this);
-        return true;
-    }
-
-    /** Other threads may evict the reads during each wait, so every iteration starts from the current state. */
-    private ReadRequest awaitVerifiedBlock(long blockOffset, long requiredEndOffset) throws IOException {
-
+    ByteBuffer awaitBlock(long position, int callBytes) throws IOException {
+        long blockOffset = position / BlockFormat.PAYLOAD_BYTES * BlockFormat.BLOCK_BYTES;
         boolean mismatch = false;
-        while (true) {
-            file.checkUsable();
-            while (!reads.isEmpty() && !reads.getFirst().containsOffset(blockOffset)) {
-                reads.removeFirst().discard();
+        while (blockOffset != verifiedOffset) {
+            if (current == null || !current.containsOffset(blockOffset)) {
+                awaitRange(blockOffset, BlockFormat.toOffset(position + callBytes), callBytes, mismatch);
             }
-            ReadRequest read = reads.peekFirst();
-            if (read == null || !read.reached) {
-                submitReads(blockOffset, requiredEndOffset, mismatch);
-            } else if (!read.complete) {
-                connection.awaitProgress();
-            } else if (read.failure == null && verifyBlock(read, blockOffset)) {
-                read.verifiedOffset = blockOffset;
-                return read;
-            } else {
-                discardReads();
-                if (read.failure != null && !read.speculative) {
-                    throw read.failure.toException();
-                }
-                if (read.failure == null && (read.flags & FrameHeader.VERIFY) != 0) {
+            if (!verifyBlock(requireNonNull(current), blockOffset)) {
+                boolean repeated = (current.flags & FrameHeader.VERIFY) != 0;
+                evictBuffers();
+                if (repeated) {
                     throw new DataUnavailableException(
                             "Checksum mismatch in " + file + " at position " + BlockFormat.toPosition(blockOffset));
                 }
-                mismatch = read.failure == null;
+                mismatch = true;
             }
         }
+        view.position((int) (blockOffset - requireNonNull(current).offset + position % BlockFormat.PAYLOAD_BYTES));
+        return view;
     }
 
-    /** Requests the range at {@code blockOffset} unless that is done, and as many following ones as are likely used. */
-    private void submitReads(long blockOffset, long requiredEndOffset, boolean verify) throws IOException {
-        if (reads.isEmpty()
-                && (blockOffset < runStartOffset
-                        || blockOffset > runEndOffset
-                        || blockOffset < runEndOffset - MAX_READ_BYTES)) {
+    /** Requests the following ranges up to the stream's share, and returns false if memory has run out. */
+    boolean submitReadAhead() {
+        if (file.cachedContents != null || !file.isUsable()) {
+            return true;
+        }
+        int targetBytes = computeTargetBytes();
+        int rangeBytes = computeRangeBytes(targetBytes);
+        int aheadBytes = Math.max(
+                Math.max(rangeBytes, targetBytes - rangeBytes), Math.min(lastCallBytes, MAX_READ_BYTES) & -PAGE_BYTES);
+        for (long offset = getNextOffset(runEndOffset);
+                offset < endOffset && offset - runEndOffset < aheadBytes;
+                offset = getNextOffset(offset)) {
+            if (memory.readBytes + rangeBytes > memory.limitBytes / 4 * 3 || !trySubmitRead(offset, rangeBytes, 0)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    int getHeldBytes() {
+        return heldBytes;
+    }
+
+    @Override
+    void evictBuffers() {
+        memory.lock.lock();
+        try {
+            session.readAhead.removeReader(this);
+            discardReads(-1);
+        } finally {
+            memory.lock.unlock();
+        }
+    }
+
+    /** Makes the range at {@code blockOffset} the current one. The call ends at {@code callEndOffset}. */
+    private void awaitRange(long blockOffset, long callEndOffset, int callBytes, boolean verify) throws IOException {
+        memory.lock.lock();
+        try {
+            memory.addHolder(this);
+            lastCallBytes =
+                    blockOffset == runEndOffset ? Math.max(callBytes, lastCallBytes - lastCallBytes / 16) : callBytes;
+            while (true) {
+                file.checkUsable();
+                discardReads(blockOffset);
+                if (reads.isEmpty()) {
+                    session.readAhead.removeReader(this);
+                    submitFirstRead(blockOffset, callEndOffset, verify);
+                }
+                ReadRequest read = reads.getFirst();
+                runOffset = read.offset;
+                runEndOffset = read.getEndOffset();
+                submitFollowingReads(read, callEndOffset);
+                while (!read.complete) {
+                    connection.awaitProgress();
+                    file.checkUsable();
+                }
+                if (read.failure == null) {
+                    current = read;
+                    view = requireNonNull(read.buffer).createView(read.length);
+                    connection.sendBatch();
+                    return;
+                }
+                discardReads(-1);
+                if (!read.speculative && !read.failure.equals(RequestFailure.CONNECTION_LOST)) {
+                    throw read.failure.toException();
+                }
+            }
+        } finally {
+            memory.lock.unlock();
+        }
+    }
+
+    private void submitFirstRead(long blockOffset, long callEndOffset, boolean verify) throws IOException {
+        if (file.cachedContents != null && (!verify || memory.cache.isPinned(file))) {
+            ReadRequest read =
+                    addRead(0, (int) endOffset, file.cachedContents.retain(), verify ? FrameHeader.VERIFY : 0);
+            read.complete = true;
+            return;
+        }
+        if (blockOffset < runOffset || blockOffset > runEndOffset) {
             runStartOffset = blockOffset;
         }
-        long earnedBytes = blockOffset - runStartOffset + (runStartOffset == 0 ? INITIAL_READ_BYTES : 0);
-        int flags = verify ? FrameHeader.VERIFY : earnedBytes == 0 ? FrameHeader.RANDOM : 0;
-        file.bufferHolders.add(this);
-        // Buffers are powers of two, so a stream uses less than its share on average.
-        int shareBytes = session.readPool.registerHolder(this, 1) / 2 * 3;
-        int size = Math.min(
-                roundUpSize(Math.max(earnedBytes, requiredEndOffset - blockOffset)),
-                Math.max(BlockFormat.BLOCK_BYTES, Integer.highestOneBit(shareBytes / 2)));
-        int depth = flags != 0 ? 1 : Math.max(1, Math.min(MAX_DEPTH, shareBytes / size));
-        long offset = reads.isEmpty() ? blockOffset : reads.getLast().getEndOffset();
-        while (reads.size() < depth && offset < file.endOffset && trySubmitRead(offset, size, flags)) {
-            offset = reads.getLast().getEndOffset();
+        runOffset = blockOffset;
+        runEndOffset = blockOffset;
+        int flags =
+                verify ? FrameHeader.VERIFY : blockOffset == runStartOffset && blockOffset > 0 ? FrameHeader.RANDOM : 0;
+        int targetBytes = computeTargetBytes();
+        long bytes = flags == 0
+                ? computeRangeBytes(targetBytes)
+                : Math.min(callEndOffset - blockOffset, Math.max(PAGE_BYTES, memory.getShareBytes(0)));
+        TransferBuffer buffer = memory.awaitBuffer(this, session.readPool, limitLength(blockOffset, bytes));
+        ReadRequest read = addRead(blockOffset, limitLength(blockOffset, buffer.getCapacity()), buffer, flags);
+        read.speculative = false;
+        session.submitTransfer(read);
+    }
+
+    /** Requests the rest of the call, and read-ahead for this and other streams if the access is sequential. */
+    private void submitFollowingReads(ReadRequest first, long callEndOffset) {
+        if (runEndOffset < endOffset && (first.flags & FrameHeader.VERIFY) == 0) {
+            int rangeBytes = computeRangeBytes(Math.max(computeTargetBytes(), memory.getShareBytes(0)));
+            long limitOffset = Math.min(callEndOffset, runOffset + INITIAL_READ_AHEAD_BYTES);
+            long offset = getNextOffset(0);
+            while (offset < limitOffset
+                    && trySubmitRead(offset, (int) Math.min(rangeBytes, limitOffset - offset), first.flags)) {
+                offset = getNextOffset(0);
+            }
+            if (first.flags == 0) {
+                session.readAhead.addReader(this);
+            }
         }
-        if (reads.isEmpty()) {
-            connection.awaitProgress();
-        } else {
-            reads.getFirst().reached = true;
-            runEndOffset = reads.getFirst().getEndOffset();
-            connection.awaitSent();
+        if (!session.readAhead.submitReads()) {
+            memory.evictOversizedHolder();
         }
     }
 
-    private boolean trySubmitRead(long offset, int size, int flags) {
-        // Sequential reads end at multiples of their size, so that they do not span the node's chunks.
-        long endOffset = flags == 0 ? (offset + size) & -size : offset + size;
-        int length = (int) (Math.min(endOffset, file.endOffset) - offset);
-        if (!connection.hasWindow(MessageType.READ, length)) {
-            return false;
+    /** Returns the bytes that the stream should hold. They grow with the bytes that it has read in sequence. */
+    private int computeTargetBytes() {
+        // A merge opens its runs one by one, and reads from each. The first must leave room for those that may follow.
+        int initialBytes = runStartOffset > 0
+                ? 0
+                : Math.min(
+                        INITIAL_READ_AHEAD_BYTES,
+                        Math.max(
+                                memory.getShareBytes(session.unreadFileCount),
+                                INITIAL_READ_AHEAD_BYTES / memory.getHolderCount() / memory.getHolderCount()));
+        long earnedBytes = initialBytes + 2 * (runOffset - runStartOffset);
+        return (int) Math.min(Math.min(MAX_READ_AHEAD_BYTES, memory.getShareBytes(0)), earnedBytes);
+    }
+
+    private static int computeRangeBytes(int targetBytes) {
+        return Math.max(PAGE_BYTES, Integer.highestOneBit(Math.min(MAX_READ_BYTES, targetBytes / 3 * 2)));
+    }
+
+    /** Rounds {@code bytes} up to blocks, and ends the range within the file and within one of the node's chunks. */
+    private int limitLength(long offset, long bytes) {
+        long chunkBytes = ProtocolLimits.MAX_TRANSFER_BYTES - offset % ProtocolLimits.MAX_TRANSFER_BYTES;
+        return (int) Math.min(Math.min(chunkBytes, endOffset - offset), (bytes + PAGE_BYTES - 1) & -PAGE_BYTES);
+    }
+
+    private long getNextOffset(long defaultOffset) {
+        return reads.isEmpty() ? defaultOffset : reads.getLast().getEndOffset();
+    }
+
+    private boolean trySubmitRead(long offset, int bytes, int flags) {
+        int length = limitLength(offset, bytes);
+        TransferBuffer buffer = memory.allocateBuffer(session.readPool, length);
+        if (buffer != null) {
+            session.submitTransfer(addRead(offset, length, buffer, flags));
         }
-        TransferBuffer buffer;
-        do {
-            buffer = session.readPool.allocateBuffer(roundUpSize(length));
-        } while (buffer == null && reads.isEmpty() && session.readPool.evictHolder(this));
-        if (buffer == null) {
-            return false;
-        }
-        buffer.accessibleBytes = 0;
-        ReadRequest read = new ReadRequest(!reads.isEmpty());
+        return buffer != null;
+    }
+
+    private ReadRequest addRead(long offset, int length, TransferBuffer buffer, int flags) {
+        ReadRequest read = new ReadRequest(memory);
         read.flags = flags;
         read.fileId = file.id;
         read.offset = offset;
         read.length = length;
         read.buffer = buffer;
         reads.addLast(read);
-        session.submitTransfer(read);
-        return true;
+        heldBytes += buffer.getCapacity();
+        memory.readBytes += buffer.getCapacity();
+        return read;
     }
 
     private boolean verifyBlock(ReadRequest read, long blockOffset) {
-        ByteBuffer bytes = read.getBytes();
         int index = (int) (blockOffset - read.offset);
-        int payloadBytes = Math.min(BlockFormat.PAYLOAD_BYTES, read.length - index);
-        session.blockFormat.startChecksum(checksum, file.id, blockOffset);
-        bytes.limit(index + payloadBytes).position(index);
-        checksum.update(bytes);
-        bytes.clear();
-        int expected =
-                payloadBytes == BlockFormat.PAYLOAD_BYTES ? bytes.getInt(index + payloadBytes) : file.tailChecksum;
-        return (int) checksum.getValue() == expected;
+        int endIndex = Math.min(index + BlockFormat.PAYLOAD_BYTES, read.length);
+        view.clear();
+        int expected = endIndex - index == BlockFormat.PAYLOAD_BYTES ? view.getInt(endIndex) : file.tailChecksum;
+        view.limit(endIndex).position(index);
+        crc.reset();
+        crc.update(view);
+        boolean valid = session.blockFormat.computeChecksum(crc, file.id, blockOffset) == expected;
+        verifiedOffset = valid ? blockOffset : -1;
+        return valid;
     }
 
-    private void discardReads() {
-        while (!reads.isEmpty()) {
-            reads.removeFirst().discard();
+    /** Discards the ranges before the one that contains {@code keptOffset}, or all. */
+    private void discardReads(long keptOffset) {
+        current = null;
+        view = NO_BYTES;
+        verifiedOffset = -1;
+        while (!reads.isEmpty() && !reads.getFirst().containsOffset(keptOffset)) {
+            ReadRequest read = reads.removeFirst();
+            heldBytes -= requireNonNull(read.buffer).getCapacity();
+            read.discard();
         }
-    }
-
-    /** Returns the smallest buffer size that holds {@code length} bytes, or the largest read size. */
-    private static int roundUpSize(long length) {
-        return 2 * Integer.highestOneBit((int) Math.min(MAX_READ_BYTES, Math.max(BlockFormat.BLOCK_BYTES, length)) - 1);
     }
 
     private static final class ReadRequest extends Request {
         /** Whether it was sent before the stream needed it. Its failure may then be out of date, so it is retried. */
-        final boolean speculative;
+        boolean speculative = true;
 
-        /** Whether the stream has arrived at this range, which triggers the next read-ahead. */
-        boolean reached;
-
-        /** The offset of the block that was verified last. */
-        long verifiedOffset = -1;
-
+        private final ClientMemory memory;
         private boolean discarded;
 
-        ReadRequest(boolean speculative) {
+        ReadRequest(ClientMemory memory) {
             super(MessageType.READ);
-            this.speculative = speculative;
-        }
-
-        ByteBuffer getBytes() {
-            return requireNonNull(buffer).bytes;
+            this.memory = memory;
         }
 
         long getEndOffset() {
@@ -198,7 +286,7 @@ final class ReadPipeline implements BufferPool.Holder {
             return fileOffset >= offset && fileOffset < getEndOffset();
         }
 
-        /** Releases the buffer as soon as the node no longer writes to it. */
+        /** Releases the buffer as soon as nothing writes to it. */
         void discard() {
             discarded = true;
             if (complete) {
@@ -206,17 +294,17 @@ final class ReadPipeline implements BufferPool.Holder {
             }
         }
 
+        /** Shared memory is read-only for this process, so the stream repeats the read with another buffer. */
         @Override
         boolean isReplayable() {
-            return !discarded;
+            return !discarded && !speculative && requireNonNull(buffer).segment.sharedIndex < 0;
         }
 
         @Override
         void onComplete() {
             if (discarded) {
-                requireNonNull(buffer).pool.releaseBuffer(buffer);
-            } else if (failure == null) {
-                requireNonNull(buffer).accessibleBytes = length;
+                memory.readBytes -= requireNonNull(buffer).getCapacity();
+                buffer.release();
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.spongepool.client;
 
-import io.spongepool.protocol.Buffers;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import java.nio.ByteBuffer;
@@ -17,10 +16,15 @@ class Request {
     long fileId;
     long offset;
     int length;
+    int sharedOffset;
 
     /** The source of an append or the target of a read. */
     @Nullable
     TransferBuffer buffer;
+
+    /** The header as it was last sent. */
+    @Nullable
+    FrameHeader sentHeader;
 
     boolean complete;
     ByteBuffer replyBody = EMPTY_BODY;
@@ -37,29 +41,31 @@ class Request {
         this.body = body;
     }
 
-    /** Runs once, on whichever thread received the reply or ended the connection. Must not block. */
+    /** Runs on the receiving thread, without the lock, before a reply with {@code successBody} completes the request. */
+    void prepareSuccess(ByteBuffer successBody) {}
+
+    /** Runs once, on the receiving thread, when no thread accesses the buffer for this request. Must not block. */
     void onComplete() {}
 
     /** Returns whether the request is sent again after a reconnection; otherwise it fails. */
     boolean isReplayable() {
-        return type != MessageType.CREATE_SHARED_MEMORY
-                && type != MessageType.CONFIRM_SHARED_MEMORY
+        return type != MessageType.CREATE_SEGMENT
+                && type != MessageType.RELEASE_SEGMENT
                 && type != MessageType.ATTACH_SESSION
                 && type != MessageType.PING;
     }
 
     final FrameHeader createHeader() {
-        if (buffer != null && buffer.shared) {
-            return new FrameHeader(type, flags | FrameHeader.SHARED, 0, id, fileId, offset, length, buffer.poolOffset);
+        if (buffer != null && buffer.segment.isShared()) {
+            return new FrameHeader(
+                    type, flags | FrameHeader.SHARED, 0, id, fileId, offset, length, buffer.getSharedOffset());
         }
-        return new FrameHeader(
-                type, flags, type == MessageType.APPEND ? length : body.remaining(), id, fileId, offset, length, 0);
+        int bodyLength = type == MessageType.APPEND ? length : body.remaining();
+        return new FrameHeader(type, flags, bodyLength, id, fileId, offset, length, sharedOffset);
     }
 
-    /** Returns a new view of the bytes that follow the header. */
+    /** Returns a new view of the bytes that follow the header, if it has a body length. */
     final ByteBuffer sliceBody() {
-        return type == MessageType.APPEND && buffer != null && !buffer.shared
-                ? Buffers.sliceRange(buffer.bytes, 0, length)
-                : body.slice();
+        return buffer != null ? buffer.createView(length) : body.slice();
     }
 }

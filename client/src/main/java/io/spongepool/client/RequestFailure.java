@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * Why a request failed. Each caller gets its own exception, with its own stack trace.
  */
 final class RequestFailure {
+    /** The failure of a request that is not sent again after a reconnection. */
+    static final RequestFailure CONNECTION_LOST =
+            new RequestFailure(null, "The connection to the Spongepool node was lost");
+
     final @Nullable ErrorCode code;
     final String message;
 

@@ -1,18 +1,23 @@
 package io.spongepool.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spongepool.protocol.Buffers;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a sealed spill file, with buffering and read-ahead. Each block's checksum is verified before any of its bytes
  * is exposed. A read fills the requested range unless the file ends, and one that fails leaves the position unchanged.
  * Use a stream from one thread at a time; any thread may close it.
  */
-public final class SpillInputStream extends InputStream {
+public final class SpillInputStream extends InputStream implements ReadableByteChannel {
     private static final int TRANSFER_BYTES = 64 << 10;
 
     private final SpillFile file;
@@ -21,40 +26,40 @@ public final class SpillInputStream extends InputStream {
     private final long fileLength;
     private final byte[] singleByte = new byte[1];
     private long position;
-    private boolean closed;
+    private volatile boolean closed;
 
-    SpillInputStream(SpillFile file) {
-        this.file = file;
-        this.lock = file.session.lock;
-        this.pipeline = new ReadPipeline(file);
-        this.fileLength = BlockFormat.toPosition(file.endOffset);
+    SpillInputStream(ReadPipeline pipeline) {
+        this.file = pipeline.file;
+        this.lock = pipeline.streamLock;
+        this.pipeline = pipeline;
+        this.fileLength = file.length();
     }
 
     @Override
     public int read() throws IOException {
-        return read(singleByte, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(singleByte[0]);
+        return readBytes(singleByte, null, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(singleByte[0]);
     }
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
         Buffers.checkRange(target, offset, length);
-        lock.lock();
-        try {
-            checkOpen();
-            int count = (int) Math.min(length, fileLength - position);
-            for (int copied = 0; copied < count; ) {
-                copied += pipeline.readBytes(
-                        BlockFormat.toOffset(position + copied), target, offset + copied, count - copied);
-            }
-            position += count;
-            file.session.readBytes += count;
-            if (position == fileLength || closed) {
-                pipeline.evictBuffers();
-            }
-            return count == 0 && length > 0 ? -1 : count;
-        } finally {
-            lock.unlock();
+        return readBytes(target, null, offset, length);
+    }
+
+    /** Fills {@code target} unless the file ends, and returns the byte count, or -1 at the end. */
+    @Override
+    public int read(ByteBuffer target) throws IOException {
+        if (target.isReadOnly()) {
+            throw new IllegalArgumentException("target is a read-only buffer");
         }
+        int count = readBytes(null, target.duplicate(), 0, target.remaining());
+        target.position(target.position() + Math.max(0, count));
+        return count;
+    }
+
+    @Override
+    public boolean isOpen() {
+        return !closed;
     }
 
     /**
@@ -106,10 +111,38 @@ public final class SpillInputStream extends InputStream {
     /** Releases the stream's buffers. Idempotent. */
     @Override
     public void close() throws IOException {
+        closed = true;
+        pipeline.releaseResources();
+    }
+
+    /** Reads into {@code array} at {@code index} or, if that is null, into {@code buffer}. */
+    private int readBytes(byte @Nullable [] array, @Nullable ByteBuffer buffer, int index, int length)
+            throws IOException {
         lock.lock();
         try {
-            closed = true;
-            pipeline.evictBuffers();
+            checkOpen();
+            int totalBytes = (int) Math.min(length, fileLength - position);
+            for (int copiedBytes = 0; copiedBytes < totalBytes; ) {
+                ByteBuffer block = pipeline.awaitBlock(position + copiedBytes, totalBytes - copiedBytes);
+                int count = Math.min(totalBytes - copiedBytes, block.remaining());
+                if (array == null) {
+                    int limit = block.limit();
+                    block.limit(block.position() + count);
+                    requireNonNull(buffer).put(block);
+                    block.limit(limit);
+                } else if (count == 1) {
+                    array[index + copiedBytes] = block.get();
+                } else {
+                    block.get(array, index + copiedBytes, count);
+                }
+                copiedBytes += count;
+            }
+            position += totalBytes;
+            file.session.readBytes.addAndGet(totalBytes);
+            if (position == fileLength) {
+                pipeline.releaseResources();
+            }
+            return totalBytes == 0 && length > 0 ? -1 : totalBytes;
         } finally {
             lock.unlock();
         }

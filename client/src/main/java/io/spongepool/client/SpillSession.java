@@ -12,9 +12,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.nio.file.Paths;
-import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The spill files of one task attempt. They exist until they are deleted, the session is closed or the process ends.
@@ -25,29 +28,43 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class SpillSession implements Closeable {
     private static final String DEFAULT_SOCKET = "/run/spongepool/node.sock";
     private static final int REATTACH_TIMEOUT_MILLIS = 60_000;
-    private static final int APPEND_POOL_BYTES = 16 << 20;
+    private static final int MIN_APPEND_WINDOW_BYTES = 2 << 20;
 
-    final NodeConnection connection;
+    /** The fields that change are guarded by {@link #lock}, which all sessions of {@link #memory} share. */
+    final ClientMemory memory;
+
     final ReentrantLock lock;
+    final NodeConnection connection;
     final BlockFormat blockFormat;
-    final BufferPool appendPool = new BufferPool(APPEND_POOL_BYTES);
-    final BufferPool readPool = new BufferPool(ProtocolLimits.READ_AREA_BYTES);
-    int openWriterCount;
+    final SharedSegmentPool appendPool;
+    final SharedSegmentPool readPool;
+    final ReadAheadQueue readAhead = new ReadAheadQueue();
+    final AtomicLong readBytes = new AtomicLong();
     long acknowledgedBytes;
-    long readBytes;
+    long transferredBytes;
+    int pendingAppendBytes;
+
+    /** Sealed files that have had no reader yet. */
+    int unreadFileCount;
+
+    /** Whether the node has refused the last append. */
+    boolean refused;
 
     private final ByteBuffer identity;
-    private final SharedMemorySetup sharedMemory;
     private TierBytes storedBytes = TierBytes.ZERO;
+    private @Nullable AppendPipeline lastWriter;
+    private long lastWriterBytes;
     private long nextFileId = 1;
     private boolean closed;
 
-    private SpillSession(Path socket, SessionRequest request) throws IOException {
+    private SpillSession(Path socket, SessionRequest request, ClientMemory memory) {
+        this.memory = memory;
+        lock = memory.lock;
         identity = request.encode();
         blockFormat = new BlockFormat(request.id());
-        connection = new NodeConnection(socket);
-        lock = connection.lock;
-        sharedMemory = new SharedMemorySetup(connection, appendPool, readPool);
+        connection = new NodeConnection(socket, lock);
+        appendPool = new SharedSegmentPool(this, true);
+        readPool = new SharedSegmentPool(this, false);
     }
 
     /** Returns the path in {@code SPONGEPOOL_SOCKET}, or {@code /run/spongepool/node.sock} if that is unset or blank. */
@@ -68,11 +85,15 @@ public final class SpillSession implements Closeable {
      * @throws NodeUnavailableException at once if no node listens, or after 5 seconds if it does not answer
      */
     public static SpillSession open(Path socket, String taskName) throws IOException {
-        SecureRandom random = new SecureRandom();
-        SessionId id = new SessionId(random.nextLong(), random.nextLong());
+        return open(socket, taskName, ClientMemory.getInstance());
+    }
+
+    static SpillSession open(Path socket, String taskName, ClientMemory memory) throws IOException {
+        ByteBuffer random = RandomBytes.readBytes(4 * Long.BYTES);
+        SessionId id = new SessionId(random.getLong(), random.getLong());
         String containerId = Objects.toString(System.getenv("CONTAINER_ID"), "");
         SpillSession session = new SpillSession(
-                socket, new SessionRequest(id, random.nextLong(), random.nextLong(), taskName, containerId));
+                socket, new SessionRequest(id, random.getLong(), random.getLong(), taskName, containerId), memory);
         session.registerWithNode();
         return session;
     }
@@ -95,8 +116,8 @@ public final class SpillSession implements Closeable {
     public SpillStatistics getStatistics() {
         lock.lock();
         try {
-            fetchStoredBytes(MessageType.GET_STATISTICS);
-            return new SpillStatistics(computeWrittenBytes(), readBytes, connection.getBlockedNanos());
+            fetchStoredBytes(MessageType.GET_STATISTICS, Long.MAX_VALUE);
+            return new SpillStatistics(computeWrittenBytes(), readBytes.get(), connection.getBlockedNanos());
         } finally {
             lock.unlock();
         }
@@ -108,20 +129,31 @@ public final class SpillSession implements Closeable {
      */
     @Override
     public void close() throws IOException {
+        List<BufferHolder> streams;
         lock.lock();
         try {
             if (closed) {
                 return;
             }
             closed = true;
-            connection.setTimeoutMillis(NodeConnection.OPEN_TIMEOUT_MILLIS);
-            boolean confirmed = fetchStoredBytes(MessageType.CLOSE_SESSION);
+            boolean confirmed = fetchStoredBytes(
+                    MessageType.CLOSE_SESSION, TimeUnit.MILLISECONDS.toNanos(NodeConnection.OPEN_TIMEOUT_MILLIS));
             connection.terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, "The spill session is closed"));
-            appendPool.freeMemory();
-            readPool.freeMemory();
+            memory.cache.removeFiles(this);
+            streams = memory.listHolders(this);
             if (!confirmed) {
-                SessionMaintenance.closeLater(connection.socket, identity);
+                DeferredCloser.closeLater(connection.socket, identity);
             }
+        } finally {
+            lock.unlock();
+        }
+        for (BufferHolder stream : streams) {
+            stream.releaseResources();
+        }
+        connection.awaitTermination();
+        lock.lock();
+        try {
+            memory.freeSpareSegments(0);
         } finally {
             lock.unlock();
         }
@@ -129,28 +161,47 @@ public final class SpillSession implements Closeable {
 
     /** Queues an append or a read. */
     void submitTransfer(Request request) {
+        transferredBytes += request.length;
         connection.submitRequest(request);
-        sharedMemory.recordTransfer(request.length);
+    }
+
+    /** Returns whether a writer must wait for replies before it takes another buffer. */
+    boolean isAppendWindowFull() {
+        // A deep window covers thread wake-ups, but a short spill does not repay the page faults of its memory.
+        long windowBytes = Math.max(MIN_APPEND_WINDOW_BYTES, transferredBytes / 8);
+        int sharedBytes = appendPool.getLimitedBytes();
+        if (sharedBytes >= MIN_APPEND_WINDOW_BYTES) {
+            // Waiting for shared memory is faster than using the stream.
+            windowBytes = Math.min(windowBytes, sharedBytes - ProtocolLimits.SEGMENT_BYTES / 2);
+        }
+        return pendingAppendBytes >= Math.min(windowBytes, ProtocolLimits.WINDOW_BYTES)
+                || (pendingAppendBytes > 0 && memory.pendingAppendBytes >= memory.limitBytes / 4);
+    }
+
+    /**
+     * Returns the share of {@code writer}, which has just filled {@code filledBytes}, for its next buffer. It grows
+     * while the session's other writers are idle.
+     */
+    int getWriterShareBytes(AppendPipeline writer, int filledBytes) {
+        lastWriterBytes = writer.equals(lastWriter) ? lastWriterBytes + filledBytes : 0;
+        lastWriter = writer;
+        return (int)
+                Math.max(memory.getShareBytes(0), Math.min(ProtocolLimits.MAX_TRANSFER_BYTES, lastWriterBytes / 4));
     }
 
     private void registerWithNode() throws IOException {
         lock.lock();
         try {
-            SessionReply reply =
-                    SessionReply.decode(connection.awaitReply(new Request(MessageType.OPEN_SESSION, identity)));
+            connection.start();
+            connection.awaitReply(new Request(MessageType.OPEN_SESSION, identity));
+            connection.checkUsable();
             connection.setTimeoutMillis(REATTACH_TIMEOUT_MILLIS);
-            connection.enableReattachment(() -> {
-                sharedMemory.unmapAreas();
-                return new Request(MessageType.ATTACH_SESSION, identity);
-            });
-            if (!reply.processVisible()) {
-                SessionMaintenance.keepAttached(connection);
-            }
+            connection.enableReattachment(new ConnectionListener());
         } catch (IOException e) {
             connection.terminate(new RequestFailure(null, e.toString()));
-            if (connection.hasTimedOut()) {
+            if (connection.hasAbandonedRequests()) {
                 // A frozen node opens the session when it resumes.
-                SessionMaintenance.closeLater(connection.socket, identity);
+                DeferredCloser.closeLater(connection.socket, identity);
             }
             throw e;
         } finally {
@@ -159,12 +210,16 @@ public final class SpillSession implements Closeable {
     }
 
     /** Sends a request of {@code type}, and returns whether it succeeded. Does not wait for a node that is down. */
-    private boolean fetchStoredBytes(MessageType type) {
+    private boolean fetchStoredBytes(MessageType type, long timeoutNanos) {
         try {
             Request request = new Request(type);
-            connection.awaitSubmission(request);
+            connection.submitRequest(request);
+            long startNanos = System.nanoTime();
             // The first loss may be that of an earlier process, so one reconnection is tried.
-            for (int lossCount = 0; !request.complete && lossCount < 2; lossCount += connection.isConnected() ? 0 : 1) {
+            int maxLossCount = connection.getLossCount() + 1;
+            while (!request.complete
+                    && connection.getLossCount() <= maxLossCount
+                    && System.nanoTime() - startNanos < timeoutNanos) {
                 connection.awaitProgress();
             }
             if (!request.complete || request.failure != null) {
@@ -192,5 +247,23 @@ public final class SpillSession implements Closeable {
         }
         bytes[largestIndex] += remainder;
         return new TierBytes(bytes[0], bytes[1], bytes[2], bytes[3]);
+    }
+
+    private final class ConnectionListener implements NodeConnection.Listener {
+        @Override
+        public void onDisconnect() {
+            appendPool.retireSegments();
+            readPool.retireSegments();
+        }
+
+        @Override
+        public Request createAttachRequest() {
+            return new Request(MessageType.ATTACH_SESSION, identity);
+        }
+
+        @Override
+        public void onTick() {
+            memory.freeIdleSegments();
+        }
     }
 }

@@ -1,20 +1,18 @@
 package io.spongepool.client;
 
+import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
-import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.SessionReply;
 import io.spongepool.protocol.TierBytes;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
@@ -31,15 +29,15 @@ final class MockNode implements Closeable {
 
     final Path socket;
     final List<FrameHeader> requests = new CopyOnWriteArrayList<>();
-    volatile ByteBuffer preamble = ProtocolVersion.encodePreamble();
-    volatile boolean processVisible = true;
-    volatile boolean disconnectsOnNextSharedRead;
+
+    /** Version 2 by default, which has no shared memory. */
+    volatile ByteBuffer preamble = ProtocolVersion.encodePreamble().putChar(MAX_VERSION_INDEX, (char) 2);
+
+    /** Appends that end beyond this offset are refused. */
+    volatile int maxFileBytes = Integer.MAX_VALUE;
 
     /** Returns the offset from which a read is served. */
     volatile Function<FrameHeader, Long> offsetSelector = FrameHeader::offset;
-
-    /** Offers a read area whose pages raise SIGBUS, as unallocated pages of a full tmpfs do. */
-    volatile boolean offersUnbackedReadArea;
 
     /** Answers an append only when a ping shows that the client has waited for a second. */
     volatile boolean delaysAppendReplies;
@@ -59,21 +57,14 @@ final class MockNode implements Closeable {
         new Thread(this::acceptConnections).start();
     }
 
-    static boolean isSharedRead(FrameHeader request) {
-        return request.type() == MessageType.READ && request.hasFlag(FrameHeader.SHARED);
-    }
-
-    /** Applies to later connections. */
-    void setMaxVersion(int version) {
-        preamble = ProtocolVersion.encodePreamble().putChar(MAX_VERSION_INDEX, (char) version);
-    }
-
     void flipBit(int offset) {
         storedBytes.put(offset, (byte) (storedBytes.get(offset) ^ 1));
     }
 
     void closeConnection() throws IOException {
-        connection.close();
+        if (connection != null) {
+            connection.close();
+        }
     }
 
     List<MessageType> listRequestTypes() {
@@ -108,12 +99,8 @@ final class MockNode implements Closeable {
     private void serveRequest(FrameHeader request) throws IOException {
         ByteBuffer body = receiveBytes(request.bodyLength());
         requests.add(request);
-        if (disconnectsOnNextSharedRead && isSharedRead(request)) {
-            disconnectsOnNextSharedRead = false;
-            closeConnection();
-        }
         if (request.type() == MessageType.APPEND) {
-            storeAppend(request, body);
+            storedBytes.slice((int) request.offset(), request.length()).put(body);
             if (delaysAppendReplies) {
                 unansweredAppends.add(request);
                 return;
@@ -130,38 +117,20 @@ final class MockNode implements Closeable {
         sendReply(request);
     }
 
-    private void storeAppend(FrameHeader request, ByteBuffer body) throws IOException {
-        ByteBuffer target = storedBytes.slice((int) request.offset(), request.length());
-        if (request.hasFlag(FrameHeader.SHARED)) {
-            try (FileChannel area = FileChannel.open(Path.of(socket + ".append"))) {
-                area.read(target, request.sharedOffset());
-            }
-        } else {
-            target.put(body);
-        }
-    }
-
     private void sendReply(FrameHeader request) throws IOException {
         ByteBuffer reply = request.type() == MessageType.READ
                 ? storedBytes.slice(offsetSelector.apply(request).intValue(), request.length())
-                : new SessionReply(TierBytes.ZERO, processVisible).encode();
-        if (offersUnbackedReadArea && request.type() == MessageType.CREATE_SHARED_MEMORY) {
-            setAreaLength(".append", ProtocolLimits.getWindowBytes(preamble.getChar(MAX_VERSION_INDEX)));
-            setAreaLength(".read", ProtocolLimits.READ_AREA_BYTES);
-            reply = StandardCharsets.UTF_8.encode(socket.toString());
-        } else if (offersUnbackedReadArea && request.type() == MessageType.CONFIRM_SHARED_MEMORY) {
-            setAreaLength(".read", 0);
-        }
-        connection.write(FrameHeader.createReply(MessageType.SUCCESS, 0, reply.remaining(), request.requestId())
+                : new SessionReply(TierBytes.ZERO, true).encode();
+        boolean refused = request.type() == MessageType.APPEND && request.offset() + request.length() > maxFileBytes;
+        reply = refused ? StandardCharsets.UTF_8.encode("No tier has room") : reply;
+        connection.write(FrameHeader.createReply(
+                        refused ? MessageType.ERROR : MessageType.SUCCESS,
+                        refused ? ErrorCode.NO_SPACE.getCode() : 0,
+                        reply.remaining(),
+                        request.requestId())
                 .encode(ByteBuffer.allocate(FrameHeader.BYTES))
                 .flip());
         connection.write(reply);
-    }
-
-    private void setAreaLength(String suffix, int length) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(socket + suffix, "rw")) {
-            file.setLength(length);
-        }
     }
 
     private ByteBuffer receiveBytes(int count) throws IOException {

@@ -42,27 +42,38 @@ class SpillSessionTest {
     }
 
     @Test
-    void writesAndReadsSmallFileWithOneRequestEach() throws IOException {
+    void closesAndReadsSmallFileWithoutWaitingForNode() throws IOException {
+        node.delaysAppendReplies = true;
         try (SpillSession session = SpillSession.open(node.socket, "task")) {
-            assertThat(writeFile(session).openInputStream()).hasBinaryContent(expected);
+            SpillFile file = session.createFile();
+            try (SpillOutputStream output = file.openOutputStream()) {
+                for (int index = 0; index < 40; index++) {
+                    output.write(expected);
+                }
+            }
+            try (SpillInputStream input = file.openInputStream()) {
+                for (int index = 0; index < 40; index++) {
+                    assertThat(input.readNBytes(expected.length)).isEqualTo(expected);
+                }
+            }
         }
-        assertThat(node.listRequestTypes())
-                .containsExactly(
-                        MessageType.OPEN_SESSION, MessageType.APPEND, MessageType.READ, MessageType.CLOSE_SESSION);
+        assertThat(node.requests)
+                .extracting(FrameHeader::type)
+                .containsExactly(MessageType.OPEN_SESSION, MessageType.APPEND, MessageType.CLOSE_SESSION);
     }
 
     @Test
     void batchesRecordsOfManyWriters() throws IOException {
-        try (SpillSession session = SpillSession.open(node.socket, "task")) {
-            List<SpillOutputStream> outputs = openWriters(session, 500);
+        try (SpillSession session = SpillSession.open(node.socket, "task", new ClientMemory(64))) {
+            List<SpillOutputStream> outputs = openWriters(session, 4096);
             for (int index = 0; index < 20 * outputs.size(); index++) {
                 outputs.get(index % outputs.size()).write(expected, 0, 1000);
             }
         }
         assertThat(node.requests)
                 .filteredOn(request -> request.type() == MessageType.APPEND)
-                .hasSize(500)
-                .allMatch(append -> append.length() == 16 << 10);
+                .hasSize(2 * 4096)
+                .allMatch(append -> append.length() == 8 << 10);
     }
 
     @Test
@@ -104,57 +115,37 @@ class SpillSessionTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void neverAccessesReadAreaPagesThatNodeHasNotFilled(boolean reconnects) throws IOException {
-        node.offersUnbackedReadArea = true;
-        node.disconnectsOnNextSharedRead = reconnects;
-        try (SpillSession session = SpillSession.open(node.socket, "task")) {
-            SpillFile file = writeFile(session);
-            for (long readBytes = 0; readBytes < 17 << 20; readBytes += expected.length) {
-                assertThat(file.openInputStream().readAllBytes()).isEqualTo(expected);
-            }
-        }
-        assertThat(node.requests).anyMatch(MockNode::isSharedRead);
-        assertThat(node.listRequestTypes().contains(MessageType.ATTACH_SESSION)).isEqualTo(reconnects);
-    }
-
     @Test
     void reportsVersionMismatch() {
         node.preamble = ProtocolVersion.encodePreamble().putChar(4, (char) 7).putChar(6, (char) 9);
         assertThatThrownBy(() -> SpillSession.open(node.socket, "task"))
                 .isInstanceOf(NodeUnavailableException.class)
-                .hasMessageContaining("versions 1 to 2 and its peer 7 to 9");
+                .hasMessageContaining("versions 2 to 3 and its peer 7 to 9");
     }
 
     @Test
-    void usesSharedMemoryOfVersion1Node() throws IOException {
-        node.setMaxVersion(1);
-        node.offersUnbackedReadArea = true;
-        writeAndVerifyFile(40 << 20);
-        assertThat(node.requests)
-                .filteredOn(request -> request.type() == MessageType.APPEND && request.hasFlag(FrameHeader.SHARED))
-                .isNotEmpty()
-                .allMatch(append -> append.sharedOffset() + append.length() <= 4 << 20);
-    }
-
-    @Test
-    void replaysWithinWindowOfNodeThatRestartsWithVersion1() throws IOException {
+    void replaysUnansweredAppendsWithinWindow() throws IOException {
         List<Integer> unansweredByteCounts = new CopyOnWriteArrayList<>();
         node.delaysAppendReplies = true;
         node.pingHandler = unansweredBytes -> {
-            node.setMaxVersion(1);
             unansweredByteCounts.add(unansweredBytes);
             return unansweredByteCounts.size() == 1;
         };
-        writeAndVerifyFile(7 << 20);
-        assertThat(unansweredByteCounts.remove(0)).isGreaterThan(7 << 20);
-        assertThat(unansweredByteCounts).isNotEmpty().allMatch(unansweredBytes -> unansweredBytes <= 4 << 20);
+        writeAndVerifyFile(3 << 20);
+        assertThat(node.listRequestTypes()).contains(MessageType.ATTACH_SESSION);
+        assertThat(unansweredByteCounts.get(1)).isPositive().isEqualTo(unansweredByteCounts.get(0));
     }
 
     @Test
-    void reattachesIdleSessionOfInvisibleProcess() throws IOException {
-        node.processVisible = false;
+    void derivesMemoryLimitFromPropertyOrHeapSize() {
+        assertThat(ClientMemory.parseLimit(null, 8L << 30)).isEqualTo(64);
+        assertThat(ClientMemory.parseLimit("", 48 << 20)).isEqualTo(32);
+        assertThat(ClientMemory.parseLimit(" 128 ", 48 << 20)).isEqualTo(128);
+        assertThatThrownBy(() -> ClientMemory.parseLimit("7", 0)).hasMessageContaining("from 8 to 512");
+    }
+
+    @Test
+    void reattachesIdleSession() throws IOException {
         try (SpillSession session = SpillSession.open(node.socket, "task")) {
             node.closeConnection();
             await().atMost(Duration.ofSeconds(20))
@@ -182,6 +173,8 @@ class SpillSessionTest {
         SpillFile file = session.createFile();
         try (SpillOutputStream output = file.openOutputStream()) {
             output.write(bytes);
+            // Otherwise the client keeps a small file.
+            output.sync();
         }
         return file;
     }

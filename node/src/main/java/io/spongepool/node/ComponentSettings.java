@@ -5,16 +5,23 @@ import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.local.LocalSettings;
 import io.spongepool.node.memory.PoolSettings;
+import io.spongepool.node.memory.SystemMemory;
 import io.spongepool.node.peer.PeerSettings;
 import io.spongepool.node.storage.disk.DiskSettings;
+import java.io.IOException;
 
 /** Converts the configuration to the settings records of the node's components. */
 final class ComponentSettings {
     private ComponentSettings() {}
 
-    static LocalSettings createLocalSettings(NodeConfig config) {
+    static LocalSettings createLocalSettings(NodeConfig config) throws IOException {
         return new LocalSettings(
-                config.get(Settings.NODE_SOCKET), config.get(Settings.MEMORY_DIRECTORY), config.getAdminUserIds());
+                config.get(Settings.NODE_SOCKET),
+                config.get(Settings.MEMORY_DIRECTORY),
+                config.getAdminUserIds(),
+                config.find(Settings.CLIENT_BUFFER_SIZE)
+                        .orElse(LocalSettings.computeBufferBytes(SystemMemory.readTotalBytes())),
+                config.getStagingBytes());
     }
 
     static PeerSettings createPeerSettings(NodeConfig config) throws ConfigException {

@@ -21,6 +21,9 @@ public final class FrameHeader {
     /** The read repeats one that had a checksum mismatch. */
     public static final int VERIFY = 8;
 
+    /** The new segment is for appends. */
+    public static final int WRITABLE = 16;
+
     private final MessageType type;
     private final int flags;
     private final int bodyLength;
@@ -65,11 +68,16 @@ public final class FrameHeader {
                 source.getInt(),
                 source.getInt());
         header.checkRange("bodyLength", header.bodyLength, header.type.maxBodyBytes);
-        header.checkRange("length", header.length, ProtocolLimits.MAX_TRANSFER_BYTES);
+        header.checkRange(
+                "sharedOffset",
+                header.sharedOffset,
+                ProtocolLimits.MAX_SEGMENT_COUNT * ProtocolLimits.SEGMENT_BYTES - 1);
+        header.checkRange(
+                "length",
+                header.length,
+                ProtocolLimits.SEGMENT_BYTES - header.sharedOffset % ProtocolLimits.SEGMENT_BYTES);
         header.checkRange("offset", header.offset, Long.MAX_VALUE - header.length);
         boolean append = header.type == MessageType.APPEND;
-        int areaBytes = append ? ProtocolLimits.MAX_WINDOW_BYTES : ProtocolLimits.READ_AREA_BYTES;
-        header.checkRange("sharedOffset", header.sharedOffset, areaBytes - header.length);
         if (append && header.bodyLength != (header.hasFlag(SHARED) ? 0 : header.length)) {
             throw new ProtocolException("APPEND has bodyLength " + header.bodyLength + " but length " + header.length
                     + " and flags " + header.flags);
@@ -87,6 +95,10 @@ public final class FrameHeader {
                 .putLong(offset)
                 .putInt(length)
                 .putInt(sharedOffset);
+    }
+
+    public int getSegmentIndex() {
+        return sharedOffset / ProtocolLimits.SEGMENT_BYTES;
     }
 
     public boolean hasFlag(int flag) {

@@ -12,8 +12,10 @@ public enum MessageType {
     READ(6, 0),
     DELETE(7, 0),
     PING(8, 0),
+    /** Sent by clients of version 2, and always refused. */
     CREATE_SHARED_MEMORY(9, 0),
-    CONFIRM_SHARED_MEMORY(10, 0),
+    CREATE_SEGMENT(11, 0),
+    RELEASE_SEGMENT(12, 0),
     GET_STATUS(32, ProtocolLimits.MAX_NAME_BYTES),
     SET_LEND_LIMIT(33, 0),
     DRAIN(34, 0),

@@ -14,19 +14,14 @@ public final class ProtocolLimits {
     /** The most unanswered requests on one connection. */
     public static final int MAX_PENDING_REQUESTS = 1024;
 
-    /** The largest value of {@link #getWindowBytes}. */
-    public static final int MAX_WINDOW_BYTES = 16 << 20;
+    /** The most bytes in unanswered appends on one connection, and separately in unanswered reads. */
+    public static final int WINDOW_BYTES = 16 << 20;
 
-    /** The size of the sparse shared memory into which the node copies reads. */
-    public static final int READ_AREA_BYTES = 32 << 20;
+    /** The size of each file of shared memory. */
+    public static final int SEGMENT_BYTES = MAX_TRANSFER_BYTES;
+
+    /** The most segments of one connection. */
+    public static final int MAX_SEGMENT_COUNT = 1024;
 
     private ProtocolLimits() {}
-
-    /**
-     * Returns the most bytes in unanswered appends on one connection, and separately in unanswered reads. It is also
-     * the size of the shared memory from which the node takes appends.
-     */
-    public static int getWindowBytes(int version) {
-        return version == 1 ? 4 << 20 : MAX_WINDOW_BYTES;
-    }
 }

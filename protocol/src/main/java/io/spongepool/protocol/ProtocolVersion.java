@@ -7,9 +7,12 @@ import java.nio.ByteBuffer;
 public final class ProtocolVersion {
     public static final int PREAMBLE_BYTES = 8;
 
+    /** The first version with segments of shared memory and with heartbeats. */
+    public static final int SEGMENTS_VERSION = 3;
+
     private static final int MAGIC = 0x53504743; // "SPGC"
-    public static final int MIN_VERSION = 1;
-    private static final int MAX_VERSION = 2;
+    private static final int MIN_VERSION = 2;
+    private static final int MAX_VERSION = 3;
 
     private ProtocolVersion() {}
 

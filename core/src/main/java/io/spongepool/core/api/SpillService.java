@@ -14,6 +14,8 @@ public interface SpillService {
     int MAX_REQUEST_BYTES = 1 << 20;
 
     int MAX_SESSION_COUNT = 4096;
+    int MAX_SESSIONS_PER_USER = 3072;
+    int MAX_SESSIONS_PER_PROCESS = 1024;
     int MAX_FILES_PER_SESSION = 1 << 20;
 
     /** Creates a connected session. Repeating the call with the same id, token and user reattaches. */

@@ -46,9 +46,9 @@ final class SpillFrontend implements SpillService {
     @Override
     public void openSession(SessionDescriptor descriptor, Callback<SessionStatus> callback) {
         if (sessions.find(descriptor.id()) == null) {
-            if (sessions.getSessions().size() >= MAX_SESSION_COUNT) {
-                callback.onFailure(new Failure(
-                        Failure.Kind.NO_SPACE, "The node has reached its limit of " + MAX_SESSION_COUNT + " sessions"));
+            Failure limitFailure = sessions.checkLimits(descriptor);
+            if (limitFailure != null) {
+                callback.onFailure(limitFailure);
                 return;
             }
             if (!context.environment.metadataLog().canGrow()) {

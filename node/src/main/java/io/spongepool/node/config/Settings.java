@@ -105,6 +105,11 @@ public final class Settings {
             BUFFER_SIZE,
             "The memory for other nodes' chunks that are received and not yet stored."
                     + describeAutomaticSize(CORE_DEFAULTS.getInboundBufferBytes()));
+    public static final Setting<Long> CLIENT_BUFFER_SIZE = defineSetting(
+            "client-buffer.size",
+            AUTO,
+            BUFFER_SIZE,
+            "The memory for all local tasks' transfers: shared memory, appends that wait for staging, and unsent replies. `auto` is a sixteenth of the machine's or the cgroup's memory, and at most 1 GiB.");
     public static final Setting<List<Path>> DISK_DIRECTORIES = defineSetting(
             "disk.directories",
             "/var/lib/spongepool",

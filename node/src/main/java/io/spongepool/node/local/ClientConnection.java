@@ -1,194 +1,283 @@
 package io.spongepool.node.local;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.IoEventLoop;
 import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
-import io.spongepool.protocol.MessageType;
-import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.SessionRequest;
 import io.spongepool.protocol.WireText;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Dispatches the requests of one connection, on its event loop. */
-final class ClientConnection extends ChannelInboundHandlerAdapter {
+final class ClientConnection implements ClientStream.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+    private static final int CHECK_INTERVAL_MILLIS = 500;
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long PREAMBLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int MAX_TASKS_PER_RUN = 1024;
 
+    /** Work on the event loop. A failure closes the connection. */
+    interface Task {
+        void run() throws IOException;
+    }
+
+    private final IoEventLoop loop;
     private final ClientIdentity client;
     private final ServerContext server;
-    private final RequestDecoder decoder;
+    private final ClientStream stream;
+    private final RequestReceiver receiver;
     private final ReplyWriter replies;
+    private final ReplyAdmission admission;
     private final SessionHandler session;
-    private @Nullable SharedMemory sharedMemory;
-    private boolean failed;
+    private final SegmentTable segments;
+    private final Runnable closeHandler;
+    private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean tasksScheduled = new AtomicBoolean();
 
-    ClientConnection(Channel channel, ClientIdentity client, ServerContext server) {
+    /** Requests that arrive together enter the core executor together. */
+    private List<Runnable> coreTasks = new ArrayList<>();
+
+    private @Nullable Runnable handshakeCleaner;
+    private long lastTransferNanos = System.nanoTime();
+    private boolean checkScheduled;
+    private boolean refused;
+    private boolean closed;
+
+    /** {@code handshakeCleaner} runs once the client has sent a byte or the connection has ended. */
+    ClientConnection(
+            IoEventLoop loop,
+            ClientStream.Endpoint endpoint,
+            ClientIdentity client,
+            ServerContext server,
+            Runnable handshakeCleaner,
+            Runnable closeHandler) {
+        this.loop = loop;
         this.client = client;
         this.server = server;
-        replies = new ReplyWriter(channel);
-        session = new SessionHandler(client, server, replies);
-        decoder = new RequestDecoder(channel.alloc(), this::onRequest);
-        channel.config().setRecvByteBufAllocator(decoder);
+        this.handshakeCleaner = handshakeCleaner;
+        this.closeHandler = closeHandler;
+        MemoryBudget.Account appendAccount = server.appendBudget().openAccount();
+        MemoryBudget.Account readAccount = server.readBudget().openAccount();
+        stream = new ClientStream(endpoint, this);
+        receiver = new RequestReceiver(this, stream, server.allocator(), appendAccount);
+        replies = new ReplyWriter(this, stream, server.allocator(), appendAccount, readAccount);
+        admission = new ReplyAdmission(this, readAccount);
+        session = new SessionHandler(client, server, replies, () -> enqueueTask(this::close));
+        segments = new SegmentTable(server.segmentDirectory());
     }
 
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-        var unused = context.writeAndFlush(Unpooled.wrappedBuffer(ProtocolVersion.encodePreamble()));
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) throws ProtocolException {
-        ByteBuf input = (ByteBuf) message;
-        try {
-            if (!failed) {
-                decoder.decodeBytes(input);
-            }
-        } finally {
-            input.release();
-        }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        failed = true;
-        if (cause instanceof ProtocolException) {
-            LOGGER.warn("Closing the connection of {}: {}", client, cause.getMessage());
-            replies.rejectConnection(String.valueOf(cause.getMessage()));
-            return;
-        }
-        if (!(cause instanceof IOException)) {
-            LOGGER.error("Closing the connection of {}", client, cause);
-        }
-        replies.closeConnection();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        decoder.releaseBody();
-        closeSharedMemory();
-        server.core().execute(session::detachSession);
-    }
-
-    private void onRequest(FrameHeader request, ByteBuf body) throws ProtocolException {
-        try {
-            replies.admitRequest(request);
-            dispatchRequest(request, body);
-        } finally {
-            body.release();
-        }
-    }
-
-    private void dispatchRequest(FrameHeader request, ByteBuf body) throws ProtocolException {
-        Executor core = server.core();
-        switch (request.type()) {
-            case OPEN_SESSION, ATTACH_SESSION -> {
-                SessionRequest identity = SessionRequest.decode(body.nioBuffer());
-                core.execute(() -> session.attachSession(request, identity));
-            }
-            case APPEND -> {
-                SharedMemory source = selectSharedMemory(request);
-                Payload data = source == null
-                        ? new BufferPayload(body.retain())
-                        : source.sliceAppendArea(request.sharedOffset(), request.length());
-                core.execute(() -> session.appendBytes(request, data));
-            }
-            case READ -> {
-                SharedMemory target = selectSharedMemory(request);
-                core.execute(() -> session.readBytes(request, target));
-            }
-            case DELETE -> core.execute(() -> session.deleteFile(request));
-            case GET_STATISTICS, CLOSE_SESSION -> core.execute(() -> session.reportStatistics(request));
-            case PING -> core.execute(() -> replies.sendSuccess(request));
-            case CREATE_SHARED_MEMORY -> createSharedMemory(request);
-            case CONFIRM_SHARED_MEMORY -> {
-                SharedMemory mapped = selectSharedMemory(request);
-                if (mapped == null) {
-                    closeSharedMemory();
-                } else {
-                    mapped.unlinkFiles();
-                }
-                replies.sendSuccess(request);
-            }
-            default -> serveAdminRequest(request, WireText.decodeText(body.nioBuffer()));
-        }
-    }
-
-    private void serveAdminRequest(FrameHeader request, String name) {
-        if (request.type() != MessageType.GET_STATUS && !server.adminUserIds().contains(client.userId())) {
-            replies.sendError(
-                    request,
-                    ErrorCode.ACCESS_DENIED,
-                    "Permission denied for user id " + Integer.toUnsignedString(client.userId())
-                            + ": only root, the node's user and configured administrators may change the node's state");
-            return;
-        }
-        AdminHandler handler = server.adminHandler();
-        CompletableFuture<?> result = switch (request.type()) {
-            case GET_STATUS -> handler.getStatus(name);
-            case SET_LEND_LIMIT -> handler.setLendLimit(request.offset());
-            case DRAIN -> handler.drain();
-            case CLOSE_CONTAINER_SESSIONS -> handler.closeContainerSessions(name);
-            case RESERVE_MEMORY -> handler.reserveMemory(name, request.offset());
-            default -> throw new IllegalArgumentException(request.type() + " is not an administrative request");
-        };
-        var unused = result.whenComplete((value, error) -> {
-            if (error == null) {
-                replies.sendSuccess(request, StandardCharsets.UTF_8.encode(value instanceof String text ? text : ""));
-            } else {
-                Throwable cause = error instanceof CompletionException ? requireNonNull(error.getCause()) : error;
-                replies.sendError(
-                        request,
-                        ErrorCode.INVALID_REQUEST,
-                        Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+    /** Starts serving or, if {@code refusal} is given, answers the client's first bytes with that error. Thread-safe. */
+    void start(@Nullable String refusal) {
+        enqueueTask(() -> {
+            stream.register(loop);
+            replies.writePreamble();
+            if (refusal != null) {
+                replies.writeRejection(ErrorCode.NO_SPACE, refusal);
+                refused = true;
             }
         });
     }
 
-    private void createSharedMemory(FrameHeader request) throws ProtocolException {
-        if (sharedMemory != null) {
-            throw new ProtocolException("The connection already has shared memory");
+    ReplyWriter getReplies() {
+        return replies;
+    }
+
+    /** Runs {@code task} on the event loop, also after the connection has ended. Thread-safe. */
+    void enqueueTask(Task task) {
+        tasks.add(task);
+        scheduleTasks();
+    }
+
+    @Override
+    public void onReadable() {
+        runTask(() -> {
+            if (refused) {
+                close();
+            } else if (receiver.receiveRequests()) {
+                lastTransferNanos = System.nanoTime();
+                finishHandshake();
+            }
+        });
+        submitCoreTasks();
+        runTasks();
+    }
+
+    @Override
+    public void onWritable() {
+        lastTransferNanos = System.nanoTime();
+        runTask(replies::resumeWriting);
+    }
+
+    @Override
+    public void onHangup() {
+        close();
+    }
+
+    /** Borrows {@code body}. */
+    void dispatchRequest(FrameHeader request, ByteBuf body) throws ProtocolException {
+        switch (request.type()) {
+            case OPEN_SESSION, ATTACH_SESSION -> {
+                SessionRequest identity = SessionRequest.decode(body.nioBuffer());
+                coreTasks.add(() -> session.attachSession(request, identity));
+            }
+            case APPEND -> {
+                SharedSegment source = segments.selectSegment(request);
+                Payload data = source == null
+                        ? new BufferPayload(body.retain())
+                        : source.sliceRange(request.sharedOffset(), request.length());
+                coreTasks.add(() -> session.appendBytes(request, data));
+            }
+            case READ -> {
+                SharedSegment target = segments.selectSegment(request);
+                admission.submitRequest(request, () -> coreTasks.add(() -> session.readBytes(request, target)));
+            }
+            case DELETE -> coreTasks.add(() -> session.deleteFile(request));
+            case GET_STATISTICS, CLOSE_SESSION -> coreTasks.add(() -> session.reportStatistics(request));
+            case PING -> coreTasks.add(() -> replies.sendSuccess(request));
+            case CREATE_SHARED_MEMORY ->
+                replies.sendError(request, ErrorCode.NO_SPACE, "Shared memory needs client protocol version 3");
+            case CREATE_SEGMENT -> createSegment(request);
+            case RELEASE_SEGMENT -> {
+                segments.releaseSegment(request);
+                replies.sendSuccess(request);
+            }
+            default -> {
+                String name = WireText.decodeText(body.nioBuffer());
+                admission.submitRequest(
+                        request, () -> new AdminRequests(client, server, replies).serveRequest(request, name));
+            }
         }
+    }
+
+    private void createSegment(FrameHeader request) throws ProtocolException {
         try {
-            sharedMemory = new SharedMemory(
-                    server.sharedMemoryDirectory(), ProtocolLimits.getWindowBytes(decoder.getVersion()));
-            replies.sendSuccess(request, StandardCharsets.UTF_8.encode(sharedMemory.getPathPrefix()));
+            replies.sendSuccess(
+                    request,
+                    StandardCharsets.UTF_8.encode(
+                            segments.createSegment(request).toString()));
+        } catch (ProtocolException e) {
+            throw e;
         } catch (IOException e) {
             replies.sendError(request, ErrorCode.NO_SPACE, "Cannot create shared memory: " + e.getMessage());
         }
     }
 
-    /** Returns the shared memory if {@code request} refers to it. */
-    private @Nullable SharedMemory selectSharedMemory(FrameHeader request) throws ProtocolException {
-        if (!request.hasFlag(FrameHeader.SHARED)) {
-            return null;
+    private void scheduleTasks() {
+        if (!loop.isShuttingDown() && tasksScheduled.compareAndSet(false, true)) {
+            loop.execute(() -> {
+                tasksScheduled.set(false);
+                runTasks();
+            });
         }
-        if (sharedMemory == null) {
-            throw new ProtocolException(request.type() + " refers to shared memory, but the connection has none");
-        }
-        return sharedMemory;
     }
 
-    private void closeSharedMemory() {
-        if (sharedMemory != null) {
-            sharedMemory.close();
-            sharedMemory = null;
+    private void runTasks() {
+        for (int count = 0; count < MAX_TASKS_PER_RUN && !tasks.isEmpty(); count++) {
+            runTask(tasks.remove());
+        }
+        if (!tasks.isEmpty()) {
+            scheduleTasks();
+        }
+        runTask(replies::flushReplies);
+        submitCoreTasks();
+        scheduleCheck();
+    }
+
+    private void runTask(Task task) {
+        try {
+            task.run();
+        } catch (ProtocolException e) {
+            LOGGER.warn("Closing the connection of {}: {}", client, e.getMessage());
+            replies.writeRejection(ErrorCode.PROTOCOL_VIOLATION, String.valueOf(e.getMessage()));
+            runTask(replies::flushReplies);
+            close();
+        } catch (IOException e) {
+            close();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // The client would wait for a reply forever; after a disconnection it sends its requests again.
+            LOGGER.error("Closing the connection of {}", client, e);
+            close();
+        }
+    }
+
+    private void submitCoreTasks() {
+        if (!coreTasks.isEmpty()) {
+            List<Runnable> batch = coreTasks;
+            coreTasks = new ArrayList<>();
+            server.core().execute(() -> batch.forEach(Runnable::run));
+        }
+    }
+
+    private void scheduleCheck() {
+        boolean waiting =
+                receiver.getVersion() == 0 || receiver.isPaused() || receiver.isAwaitingBody() || replies.isBlocked();
+        if (waiting && !checkScheduled && !closed) {
+            checkScheduled = true;
+            var unused =
+                    loop.schedule(() -> enqueueTask(this::checkProgress), CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** A stopped client must not keep memory that others wait for. It reattaches and repeats its requests later. */
+    private void checkProgress() {
+        checkScheduled = false;
+        long stalledNanos = System.nanoTime() - lastTransferNanos;
+        if (closed) {
+            return;
+        }
+        if (receiver.getVersion() == 0 && stalledNanos > PREAMBLE_TIMEOUT_NANOS) {
+            close();
+        } else if (stalledNanos > STALL_TIMEOUT_NANOS && isStarvingOthers()) {
+            LOGGER.info("Disconnecting {}, which has stalled while other clients wait for its memory", client);
+            close();
+        } else if (receiver.isPaused() && !replies.isBlocked()) {
+            lastTransferNanos = System.nanoTime();
+            if (receiver.getVersion() >= ProtocolVersion.SEGMENTS_VERSION) {
+                replies.writeHeartbeat();
+            }
+        }
+    }
+
+    private boolean isStarvingOthers() {
+        // The session of a process that the node cannot see would end without its connection.
+        return client.processId() != 0
+                && ((replies.isBlocked() && server.readBudget().hasStarvedWaiter())
+                        || (receiver.isAwaitingBody() && server.appendBudget().hasStarvedWaiter()));
+    }
+
+    private void finishHandshake() {
+        if (handshakeCleaner != null) {
+            handshakeCleaner.run();
+            handshakeCleaner = null;
+        }
+    }
+
+    private void close() {
+        if (!closed) {
+            closed = true;
+            stream.close();
+            receiver.close();
+            admission.close();
+            replies.close();
+            segments.close();
+            finishHandshake();
+            closeHandler.run();
+            coreTasks.add(session::detachSession);
+            submitCoreTasks();
         }
     }
 }

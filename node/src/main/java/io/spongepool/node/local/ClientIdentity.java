@@ -1,6 +1,5 @@
 package io.spongepool.node.local;
 
-import io.netty.channel.unix.PeerCredentials;
 import io.spongepool.node.os.ProcfsProcessMonitor;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -14,15 +13,15 @@ import org.slf4j.LoggerFactory;
 record ClientIdentity(int userId, long processId, long processStartTime) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientIdentity.class);
 
-    static ClientIdentity fromCredentials(PeerCredentials credentials) {
+    static ClientIdentity identifyProcess(int userId, int processId) {
         try {
-            long startTime = ProcfsProcessMonitor.readStartTime(credentials.pid());
+            long startTime = ProcfsProcessMonitor.readStartTime(processId);
             if (startTime >= 0) {
-                return new ClientIdentity(credentials.uid(), credentials.pid(), startTime);
+                return new ClientIdentity(userId, processId, startTime);
             }
         } catch (IOException e) {
-            LOGGER.debug("Cannot watch process {}", credentials.pid(), e);
+            LOGGER.debug("Cannot watch process {}", processId, e);
         }
-        return new ClientIdentity(credentials.uid(), 0, 0);
+        return new ClientIdentity(userId, 0, 0);
     }
 }

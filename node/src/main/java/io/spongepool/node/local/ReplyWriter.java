@@ -1,9 +1,7 @@
 package io.spongepool.node.local;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
+import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.BufferPayload;
@@ -11,49 +9,79 @@ import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
+import io.spongepool.protocol.ProtocolVersion;
+import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one connection's replies and enforces its windows, which bound the memory that a client can make the node
- * hold. The {@code send...} methods may be called on any thread, the others only on the event loop.
+ * Sends one connection's replies and enforces its windows. The {@code send...} methods may be called on any thread,
+ * the others only on the event loop.
  */
 final class ReplyWriter {
-    private final Channel channel;
+    /** Short replies share a buffer of this size. */
+    private static final int BATCH_BYTES = 8 << 10;
 
+    /** After this many copied bytes, the client is told at once, so that it works while the next ones are copied. */
+    private static final int FLUSH_THRESHOLD_BYTES = 256 << 10;
+
+    /** A buffer of frames, and the requests whose replies end in it. */
+    private record Batch(ByteBuf bytes, List<FrameHeader> requests) {}
+
+    private final ClientConnection connection;
+    private final ClientStream stream;
+    private final ByteBufAllocator allocator;
+    private final MemoryBudget.Account appendAccount;
+    private final MemoryBudget.Account readAccount;
+    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final ByteBuffer headerBytes = ByteBuffer.allocate(FrameHeader.BYTES);
     private int pendingCount;
     private int pendingAppendBytes;
     private int pendingReadBytes;
-    private boolean flushScheduled;
+    private int unflushedFileBytes;
+    private boolean blocked;
+    private boolean closed;
 
-    ReplyWriter(Channel channel) {
-        this.channel = channel;
+    ReplyWriter(
+            ClientConnection connection,
+            ClientStream stream,
+            ByteBufAllocator allocator,
+            MemoryBudget.Account appendAccount,
+            MemoryBudget.Account readAccount) {
+        this.connection = connection;
+        this.stream = stream;
+        this.allocator = allocator;
+        this.appendAccount = appendAccount;
+        this.readAccount = readAccount;
     }
 
-    /** Counts {@code request} as pending until the socket has accepted its reply. */
+    /** Counts {@code request} as pending until the stream has accepted its reply. */
     void admitRequest(FrameHeader request) throws ProtocolException {
         chargeWindow(request, 1);
         if (pendingCount > ProtocolLimits.MAX_PENDING_REQUESTS
-                || Math.max(pendingAppendBytes, pendingReadBytes) > ProtocolLimits.MAX_WINDOW_BYTES) {
-            throw new ProtocolException(
-                    "Unanswered requests exceed the window of " + ProtocolLimits.MAX_PENDING_REQUESTS + " requests or "
-                            + ProtocolLimits.MAX_WINDOW_BYTES + " bytes");
+                || Math.max(pendingAppendBytes, pendingReadBytes) > ProtocolLimits.WINDOW_BYTES) {
+            throw new ProtocolException("Unanswered requests exceed the window of "
+                    + ProtocolLimits.MAX_PENDING_REQUESTS + " requests or " + ProtocolLimits.WINDOW_BYTES + " bytes");
         }
     }
 
     void sendSuccess(FrameHeader request) {
-        sendReply(request, MessageType.SUCCESS, 0, Unpooled.EMPTY_BUFFER);
+        sendSuccess(request, ByteBuffer.allocate(0));
     }
 
     void sendSuccess(FrameHeader request, ByteBuffer body) {
-        sendReply(request, MessageType.SUCCESS, 0, Unpooled.wrappedBuffer(body));
+        sendReply(request, MessageType.SUCCESS, 0, body);
     }
 
     void sendError(FrameHeader request, ErrorCode code, String message) {
-        sendReply(request, MessageType.ERROR, code.getCode(), encodeText(message));
+        sendReply(request, MessageType.ERROR, code.getCode(), StandardCharsets.UTF_8.encode(message));
     }
 
     void sendFailure(FrameHeader request, Failure failure) {
@@ -69,78 +97,135 @@ final class ReplyWriter {
     }
 
     /** Copies and releases {@code parts}, so that a client that stops reading pins no chunk. */
-    void sendFileBytes(FrameHeader request, List<Payload> parts, @Nullable SharedMemory sharedMemory) {
+    void sendFileBytes(FrameHeader request, List<Payload> parts, @Nullable SharedSegment segment) {
         // Always queued: the caller is the core executor, which the copy must not delay.
-        enqueueTask(() -> {
+        connection.enqueueTask(() -> {
             try {
-                if (sharedMemory != null
-                        && sharedMemory.copyToReadArea(parts, request.sharedOffset(), request.length())) {
-                    writeReply(request, MessageType.SUCCESS, FrameHeader.SHARED, Unpooled.EMPTY_BUFFER);
+                if (segment == null) {
+                    writeReply(
+                            request,
+                            MessageType.SUCCESS,
+                            0,
+                            request.length(),
+                            target -> parts.forEach(part ->
+                                    target.writeBytes(BufferPayload.unwrap(part).slice())));
                 } else {
-                    ByteBuf body = channel.alloc().directBuffer(request.length());
-                    parts.forEach(
-                            part -> body.writeBytes(BufferPayload.unwrap(part).slice()));
-                    writeReply(request, MessageType.SUCCESS, 0, body);
+                    segment.copyParts(parts, request.sharedOffset());
+                    writeReply(request, MessageType.SUCCESS, FrameHeader.SHARED, 0, target -> {});
                 }
             } finally {
                 parts.forEach(Payload::release);
             }
+            unflushedFileBytes += request.length();
+            if (unflushedFileBytes >= FLUSH_THRESHOLD_BYTES) {
+                flushReplies();
+            }
         });
     }
 
-    /** Reports a violation of the protocol and closes the connection. */
-    void rejectConnection(String message) {
-        var unused = writeFrame(MessageType.ERROR, ErrorCode.PROTOCOL_VIOLATION.getCode(), 0, encodeText(message));
-        channel.flush();
-        closeConnection();
+    void writePreamble() {
+        reserveBatch(ProtocolVersion.PREAMBLE_BYTES).bytes().writeBytes(ProtocolVersion.encodePreamble());
     }
 
-    /** Thread-safe. */
-    void closeConnection() {
-        var unused = channel.close();
-    }
-
-    private void sendReply(FrameHeader request, MessageType type, int flags, ByteBuf body) {
-        enqueueTask(() -> writeReply(request, type, flags, body));
-    }
-
-    private void enqueueTask(Runnable task) {
-        if (!channel.eventLoop().isShuttingDown()) {
-            channel.eventLoop().execute(() -> {
-                try {
-                    task.run();
-                } catch (RuntimeException | OutOfMemoryError e) {
-                    // The client would wait for the reply forever; after a disconnection it sends the request again.
-                    channel.pipeline().fireExceptionCaught(e);
-                }
-            });
+    /** Shows a client that the node is alive, while its pings are not read. */
+    void writeHeartbeat() {
+        if (batches.isEmpty()) {
+            writeHeader(MessageType.SUCCESS, 0, 0, 0);
         }
     }
 
-    private void writeReply(FrameHeader request, MessageType type, int flags, ByteBuf body) {
-        writeFrame(type, flags, request.requestId(), body).addListener(future -> chargeWindow(request, -1));
+    /** Writes the error with which the connection ends. */
+    void writeRejection(ErrorCode code, String message) {
+        ByteBuffer body = StandardCharsets.UTF_8.encode(message);
+        writeHeader(MessageType.ERROR, code.getCode(), body.remaining(), 0)
+                .bytes()
+                .writeBytes(body);
     }
 
-    private ChannelFuture writeFrame(MessageType type, int flags, long requestId, ByteBuf body) {
-        FrameHeader header = FrameHeader.createReply(type, flags, body.readableBytes(), requestId);
-        ByteBuf headerBytes = channel.alloc()
-                .directBuffer(FrameHeader.BYTES)
-                .writeBytes(
-                        header.encode(ByteBuffer.allocate(FrameHeader.BYTES)).flip());
-        var unused = channel.write(headerBytes, channel.voidPromise());
-        if (!flushScheduled) {
-            // The replies that are already queued share one system call.
-            flushScheduled = true;
-            enqueueTask(() -> {
-                flushScheduled = false;
-                channel.flush();
-            });
+    /** Returns whether the client has not taken all replies. */
+    boolean isBlocked() {
+        return blocked;
+    }
+
+    /** Writes what the stream accepts, unless it is known to be full. */
+    void flushReplies() throws IOException {
+        if (!blocked) {
+            resumeWriting();
         }
-        return channel.write(body);
     }
 
-    private static ByteBuf encodeText(String text) {
-        return Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8));
+    void resumeWriting() throws IOException {
+        unflushedFileBytes = 0;
+        blocked = false;
+        while (!batches.isEmpty() && !blocked) {
+            stream.writeBytes(batches.getFirst().bytes());
+            blocked = batches.getFirst().bytes().isReadable();
+            if (!blocked) {
+                releaseBatch(batches.removeFirst());
+            }
+        }
+        stream.setWriting(blocked);
+    }
+
+    /** Discards the queued and all later replies. */
+    void close() {
+        closed = true;
+        blocked = false;
+        while (!batches.isEmpty()) {
+            releaseBatch(batches.removeFirst());
+        }
+    }
+
+    private void sendReply(FrameHeader request, MessageType type, int flags, ByteBuffer body) {
+        connection.enqueueTask(
+                () -> writeReply(request, type, flags, body.remaining(), target -> target.writeBytes(body)));
+    }
+
+    private void writeReply(
+            FrameHeader request, MessageType type, int flags, int bodyLength, Consumer<ByteBuf> bodyWriter) {
+        int appendBytes = RequestReceiver.getChargeBytes(request);
+        if (appendBytes > 0) {
+            appendAccount.releaseBytes(appendBytes);
+        }
+        if (closed) {
+            finishRequest(request);
+        } else {
+            Batch batch = writeHeader(type, flags, bodyLength, request.requestId());
+            batch.requests().add(request);
+            bodyWriter.accept(batch.bytes());
+        }
+    }
+
+    /** Returns the batch that has the header, and room for the body. */
+    private Batch writeHeader(MessageType type, int flags, int bodyLength, long requestId) {
+        Batch batch = reserveBatch(FrameHeader.BYTES + bodyLength);
+        FrameHeader.createReply(type, flags, bodyLength, requestId).encode(headerBytes.clear());
+        batch.bytes().writeBytes(headerBytes.array());
+        return batch;
+    }
+
+    private Batch reserveBatch(int bytes) {
+        if (batches.isEmpty() || batches.getLast().bytes().writableBytes() < bytes) {
+            // Room for several short reads, which then share a system call.
+            int capacity = bytes <= FrameHeader.BYTES || bytes > 2 * BATCH_BYTES
+                    ? Math.max(bytes, BATCH_BYTES)
+                    : Math.max(BATCH_BYTES, 8 * bytes);
+            batches.add(new Batch(allocator.directBuffer(capacity, capacity), new ArrayList<>()));
+        }
+        return batches.getLast();
+    }
+
+    private void releaseBatch(Batch batch) {
+        batch.bytes().release();
+        batch.requests().forEach(this::finishRequest);
+    }
+
+    private void finishRequest(FrameHeader request) {
+        chargeWindow(request, -1);
+        int readBytes = ReplyAdmission.getChargeBytes(request);
+        if (readBytes > 0) {
+            readAccount.releaseBytes(readBytes);
+        }
     }
 
     private void chargeWindow(FrameHeader request, int sign) {

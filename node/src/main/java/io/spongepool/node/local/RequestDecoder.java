@@ -1,24 +1,27 @@
 package io.spongepool.node.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.ProtocolVersion;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Splits a connection's bytes into the preamble and requests. As the channel's receive allocator, it has the kernel
- * copy a long body straight to its final buffer. Use it only on the channel's event loop.
- */
-final class RequestDecoder extends DefaultMaxMessagesRecvByteBufAllocator {
-    private static final int RECEIVE_BYTES = 8 << 10;
-    private static final int MAX_READS_PER_EVENT = 16;
-
+/** Splits a connection's bytes into the preamble and requests. Use it only on the connection's event loop. */
+final class RequestDecoder {
     interface Listener {
+        /**
+         * Returns whether the request's body may be allocated. After false, call {@link #startBody} before any further
+         * input.
+         *
+         * @param deferrable false if input follows the header, so that the result must be true
+         */
+        boolean admitRequest(FrameHeader header, boolean deferrable) throws ProtocolException;
+
         /** Takes ownership of {@code body}. */
         void onRequest(FrameHeader header, ByteBuf body) throws ProtocolException;
     }
@@ -29,37 +32,53 @@ final class RequestDecoder extends DefaultMaxMessagesRecvByteBufAllocator {
             ByteBuffer.allocate(FrameHeader.BYTES).limit(ProtocolVersion.PREAMBLE_BYTES);
     private @Nullable FrameHeader header;
     private ByteBuf body = Unpooled.EMPTY_BUFFER;
-    private boolean receivingIntoBody;
     private int version;
 
     RequestDecoder(ByteBufAllocator allocator, Listener listener) {
-        super(MAX_READS_PER_EVENT);
         this.allocator = allocator;
         this.listener = listener;
     }
 
-    /** Consumes the bytes of one read. Borrows {@code input}. */
+    /** Consumes {@code input}, which it borrows. */
     void decodeBytes(ByteBuf input) throws ProtocolException {
         while (input.isReadable()) {
             if (header == null) {
                 decodeHeader(input);
-            } else if (receivingIntoBody) {
-                body.writerIndex(body.writerIndex() + input.readableBytes());
-                input.skipBytes(input.readableBytes());
             } else {
                 body.writeBytes(input, Math.min(input.readableBytes(), body.maxWritableBytes()));
-            }
-            if (header != null && body.maxWritableBytes() == 0) {
-                FrameHeader completeHeader = header;
-                ByteBuf completeBody = body;
-                header = null;
-                body = Unpooled.EMPTY_BUFFER;
-                listener.onRequest(completeHeader, completeBody);
+                finishRequest();
             }
         }
     }
 
-    /** Returns the negotiated protocol version, which is known before the first request. */
+    /** Returns the bytes up to the end of the current header or body. */
+    int getMissingBytes() {
+        return header == null ? headerBytes.remaining() : body.maxWritableBytes();
+    }
+
+    /** Returns the incomplete body, which may be empty. After writing to it, call {@link #finishRequest}. */
+    ByteBuf getBody() {
+        return body;
+    }
+
+    void startBody() throws ProtocolException {
+        int length = requireNonNull(header).bodyLength();
+        body = length == 0 ? Unpooled.EMPTY_BUFFER : allocator.directBuffer(length, length);
+        finishRequest();
+    }
+
+    /** Delivers the current request if its body is complete. */
+    void finishRequest() throws ProtocolException {
+        if (body.maxWritableBytes() == 0) {
+            FrameHeader completeHeader = requireNonNull(header);
+            ByteBuf completeBody = body;
+            header = null;
+            body = Unpooled.EMPTY_BUFFER;
+            listener.onRequest(completeHeader, completeBody);
+        }
+    }
+
+    /** Returns the negotiated protocol version, or 0 before the preamble. */
     int getVersion() {
         return version;
     }
@@ -70,28 +89,9 @@ final class RequestDecoder extends DefaultMaxMessagesRecvByteBufAllocator {
         body = Unpooled.EMPTY_BUFFER;
     }
 
-    @Override
-    public ExtendedHandle newHandle() {
-        return new MaxMessageHandle() {
-            @Override
-            public int guess() {
-                return RECEIVE_BYTES;
-            }
-
-            @Override
-            public ByteBuf allocate(ByteBufAllocator channelAllocator) {
-                receivingIntoBody = body.maxWritableBytes() >= RECEIVE_BYTES;
-                return receivingIntoBody
-                        ? body.retainedSlice(body.writerIndex(), body.maxWritableBytes())
-                                .clear()
-                        : super.allocate(channelAllocator);
-            }
-        };
-    }
-
     private void decodeHeader(ByteBuf input) throws ProtocolException {
         int count = Math.min(input.readableBytes(), headerBytes.remaining());
-        input.readBytes(headerBytes.slice(headerBytes.position(), count));
+        input.readBytes(headerBytes.array(), headerBytes.position(), count);
         if (headerBytes.position(headerBytes.position() + count).hasRemaining()) {
             return;
         }
@@ -102,10 +102,10 @@ final class RequestDecoder extends DefaultMaxMessagesRecvByteBufAllocator {
             if (decoded.type().isReply()) {
                 throw new ProtocolException("Expected a request but received " + decoded.type());
             }
-            if (decoded.bodyLength() > 0) {
-                body = allocator.directBuffer(decoded.bodyLength(), decoded.bodyLength());
-            }
             header = decoded;
+            if (listener.admitRequest(decoded, !input.isReadable())) {
+                startBody();
+            }
         }
         headerBytes.clear();
     }

@@ -1,8 +1,8 @@
 package io.spongepool.node.local;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.protocol.SessionId;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -10,6 +10,8 @@ import java.util.concurrent.Executor;
 /**
  * What all connections share.
  *
+ * @param appendBudget bounds the bodies of appends that are received and not yet staged
+ * @param readBudget bounds the replies that are requested and not yet sent
  * @param attachments the current connection of each session; use it only on the core executor
  */
 record ServerContext(
@@ -17,5 +19,8 @@ record ServerContext(
         AdminHandler adminHandler,
         Executor core,
         Set<Integer> adminUserIds,
-        Path sharedMemoryDirectory,
+        ByteBufAllocator allocator,
+        MemoryBudget appendBudget,
+        MemoryBudget readBudget,
+        SegmentDirectory segmentDirectory,
         Map<SessionId, SessionHandler> attachments) {}

@@ -22,13 +22,15 @@ final class SessionHandler {
     private final SpillService service;
     private final Map<SessionId, SessionHandler> attachments;
     private final ReplyWriter replies;
+    private final Runnable connectionCloser;
     private @Nullable SessionId sessionId;
 
-    SessionHandler(ClientIdentity client, ServerContext server, ReplyWriter replies) {
+    SessionHandler(ClientIdentity client, ServerContext server, ReplyWriter replies, Runnable connectionCloser) {
         this.client = client;
         this.service = server.spillService();
         this.attachments = server.attachments();
         this.replies = replies;
+        this.connectionCloser = connectionCloser;
     }
 
     /** Serves OPEN_SESSION and ATTACH_SESSION. The service answers both at once, before a pipelined request arrives. */
@@ -43,7 +45,7 @@ final class SessionHandler {
             if (previous != null) {
                 // Its late requests must not be applied after those of this connection.
                 previous.sessionId = null;
-                previous.replies.closeConnection();
+                previous.connectionCloser.run();
             }
             sendStatus(request, status);
         });
@@ -88,7 +90,7 @@ final class SessionHandler {
         }
     }
 
-    void readBytes(FrameHeader request, @Nullable SharedMemory target) {
+    void readBytes(FrameHeader request, @Nullable SharedSegment target) {
         SessionId id = findSession(request);
         if (id != null) {
             ReadMode mode = request.hasFlag(FrameHeader.VERIFY)

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads the memory of the machine, and of this process's cgroup and its ancestors, in cgroup v1 or v2. */
-final class SystemMemory {
+public final class SystemMemory {
     /** cgroup v1 reports the absence of a limit as a value near {@code Long.MAX_VALUE}. */
     private static final long UNLIMITED_BYTES = 1L << 60;
 
@@ -41,6 +41,15 @@ final class SystemMemory {
                 addHierarchy(Path.of(fields[2]), fields[1].isEmpty(), mounts);
             }
         }
+    }
+
+    /** Returns the machine's memory, or the lowest limit of this process's cgroups. */
+    public static long readTotalBytes() throws IOException {
+        return new SystemMemory(Path.of("/proc"))
+                .readDomains().stream()
+                        .mapToLong(MemoryDomain::totalBytes)
+                        .min()
+                        .orElseThrow();
     }
 
     /** Returns the machine and each cgroup that has a limit now. */

@@ -34,6 +34,10 @@ final class Libc {
 
     static native long lseek(int descriptor, long offset, int whence);
 
+    static native int mkfifo(String path, int mode);
+
+    static native int fcntl(int descriptor, int command, long argument);
+
     static native int ftruncate(int descriptor, long length);
 
     static native int fallocate(int descriptor, int mode, long offset, long length);

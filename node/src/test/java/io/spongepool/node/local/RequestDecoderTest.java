@@ -35,7 +35,9 @@ class RequestDecoderTest {
         }
         try {
             SessionReply reply = SessionReply.decode(ByteBuffer.wrap(input));
-            assertThat(SessionReply.decode(reply.encode())).isEqualTo(reply);
+            assertThat(SessionReply.decode(reply.encode()))
+                    .usingRecursiveComparison()
+                    .isEqualTo(reply);
         } catch (ProtocolException e) {
             assertThat(e).hasMessageContaining("has " + input.length + " bytes");
         }
@@ -43,21 +45,30 @@ class RequestDecoderTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 8, 41, 1000})
-    void decodesVersionOneFrames(int splitBytes) {
+    void decodesReleasedFrameLayout(int splitBytes) {
         String append = "0005" + "0002" + "00000002" + "0000000000000007" + "0000000000000008" + "0000000000000009"
                 + "00000002" + "00000000" + "abcd";
         FrameHeader expected = new FrameHeader(MessageType.APPEND, FrameHeader.SEAL, 2, 7, 8, 9, 2, 0);
         assertThat(decodeFrames(HexFormat.of().parseHex(append.repeat(2) + "ff".repeat(40)), splitBytes))
-                .containsExactly(expected, "abcd", expected, "abcd", "Unknown message type 65535");
+                .containsExactly(
+                        expected.toString(), "abcd", expected.toString(), "abcd", "Unknown message type 65535");
     }
 
     /** Returns each header and body, and the error that ended the stream, if any. */
     private static List<Object> decodeFrames(byte[] frames, int splitBytes) {
         List<Object> events = new ArrayList<>();
-        RequestDecoder decoder = new RequestDecoder(UnpooledByteBufAllocator.DEFAULT, (header, body) -> {
-            assertThat(body.readableBytes()).isEqualTo(header.bodyLength());
-            events.addAll(List.of(header, ByteBufUtil.hexDump(body)));
-            body.release();
+        RequestDecoder decoder = new RequestDecoder(UnpooledByteBufAllocator.DEFAULT, new RequestDecoder.Listener() {
+            @Override
+            public boolean admitRequest(FrameHeader header, boolean deferrable) {
+                return true;
+            }
+
+            @Override
+            public void onRequest(FrameHeader header, ByteBuf body) {
+                assertThat(body.readableBytes()).isEqualTo(header.bodyLength());
+                events.addAll(List.of(header.toString(), ByteBufUtil.hexDump(body)));
+                body.release();
+            }
         });
         ByteBuf input = Unpooled.copiedBuffer(ProtocolVersion.encodePreamble().array(), frames);
         try {

@@ -44,20 +44,22 @@ class CapacityTest {
     void fillsAllTiersAndWritesAgainAfterDelete() throws IOException {
         try (SpillSession session = SpillSession.open(startCluster(Map.of()), "fill")) {
             SpillFile file = session.createFile();
-            try (SpillOutputStream output = file.openOutputStream()) {
-                writeRange(output, 1, 0, 1001);
-                output.sync();
-                assertThatThrownBy(() -> writeRange(output, 1, 1001, 2048L * MIB))
-                        .isInstanceOf(CapacityExceededException.class);
-                assertThatThrownBy(output::sync).isInstanceOf(CapacityExceededException.class);
-            }
+            SpillOutputStream output = file.openOutputStream();
+            writeRange(output, 1, 0, 1001);
+            output.sync();
+            assertThatThrownBy(() -> writeRange(output, 1, 1001, 2048L * MIB))
+                    .isInstanceOf(CapacityExceededException.class);
+            assertThatThrownBy(output::sync).isInstanceOf(CapacityExceededException.class);
+            assertThatThrownBy(output::close).isInstanceOf(CapacityExceededException.class);
+            assertThatThrownBy(file::openInputStream).hasMessageContaining("a write failed");
             // The owner's room and, even with mirrors, half of the others', less the disk backing of lent memory.
             assertThat(file.length())
                     .isGreaterThan(
                             (MEMORY_BYTES + DISK_BYTES) * (NODE_COUNT + 1) / 2 - (NODE_COUNT - 1) * MEMORY_BYTES);
             TierBytes writtenBytes = session.getStatistics().writtenBytes();
             assertThat(Tier.values()).as("%s", writtenBytes).allMatch(tier -> writtenBytes.get(tier) > 0);
-            verifyFile(file, 1, writtenBytes.getTotal());
+            assertThat(file.length()).isEqualTo(writtenBytes.getTotal());
+            TestFiles.verifyNextBytes(file.openAcknowledgedInputStream(), 1, file.length());
             file.delete();
             verifyFile(writeFile(session, 2, 256 * MIB), 2, 256 * MIB);
         }

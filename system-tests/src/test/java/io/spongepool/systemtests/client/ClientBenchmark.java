@@ -2,117 +2,158 @@ package io.spongepool.systemtests.client;
 
 import io.spongepool.client.SpillFile;
 import io.spongepool.client.SpillSession;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 
-/** Measures the hop between a client and its node. Arguments: the node's socket, its process id, a disk directory. */
+/**
+ * Measures the hop between a client and its node. It also compiles for Java 8. Arguments: the node's socket, its process
+ * id, a directory for local files, and any number of workloads.
+ *
+ * <p>A workload {@code FILES:BYTES:CALL_BYTES:OPEN_WRITERS:OPEN_READERS:THREADS:PASSES} has each thread write its files,
+ * read them and delete them. With the prefix {@code local:} it uses local files.
+ */
 public final class ClientBenchmark {
-    private static final int MIB = 1 << 20;
-    private static final byte[] BYTES = new byte[64 << 10];
+    private static final double GIB = 1 << 30;
 
-    private ClientBenchmark() {}
+    private final SpillSession session;
+    private final Path directory;
+    private final boolean local;
+    private final int fileCount;
+    private final int fileBytes;
+    private final int callBytes;
+    private final SpillFile[] files;
+
+    private ClientBenchmark(SpillSession session, Path directory, boolean local, int[] values) {
+        this.session = session;
+        this.directory = directory;
+        this.local = local;
+        fileCount = values[0];
+        fileBytes = values[1];
+        callBytes = values[2];
+        files = new SpillFile[fileCount * values[5]];
+    }
+
+    private interface ThreadTask {
+        void run(int firstFile) throws IOException;
+    }
 
     public static void main(String[] arguments) throws IOException {
         long startNanos = System.nanoTime();
-        try (SpillSession session = SpillSession.open(Path.of(arguments[0]), "benchmark")) {
-            System.out.printf("cold open: %.1f ms%n", (System.nanoTime() - startNanos) / 1e6);
-            new Random().nextBytes(BYTES);
-            ProcessHandle node = ProcessHandle.of(Long.parseLong(arguments[1])).orElseThrow();
-            for (int run = 0; run < 3; run++) {
-                measureStream(session, node);
-            }
-            for (int size : new int[] {4 << 10, 64 << 10, MIB, 16 * MIB, 64 * MIB}) {
-                measureFiles(session, size, Path.of(arguments[2], "baseline"));
-            }
-            for (int size : new int[] {4 << 10, 2 * MIB, 8 * MIB, 32 * MIB}) {
-                measureSessions(Path.of(arguments[0]), size);
+        try (SpillSession session = SpillSession.open(Paths.get(arguments[0]), "benchmark")) {
+            double openMillis = (System.nanoTime() - startNanos) / 1e6;
+            System.out.printf("first open: %.1f ms%n", openMillis);
+            for (String workload : Arrays.copyOfRange(arguments, 3, arguments.length)) {
+                int[] values = Arrays.stream(workload.replace("local:", "").split(":", -1))
+                        .mapToInt(Integer::parseInt)
+                        .toArray();
+                ClientBenchmark benchmark =
+                        new ClientBenchmark(session, Paths.get(arguments[2]), workload.startsWith("local:"), values);
+                for (int pass = 0; pass < values[6]; pass++) {
+                    System.out.println(workload + " " + benchmark.measurePass(values[3], values[4], arguments[1]));
+                }
             }
         }
     }
 
-    private static void measureSessions(Path socket, int size) throws IOException {
-        long[] nanos = new long[31];
-        for (int index = 0; index < nanos.length; index++) {
-            long startNanos = System.nanoTime();
-            try (SpillSession session = SpillSession.open(socket, "benchmark")) {
-                cycleFile(session, size);
-            }
-            nanos[index] = System.nanoTime() - startNanos;
-        }
-        Arrays.sort(nanos);
-        System.out.printf("session with %d KiB: median %.2f ms%n", size >> 10, nanos[nanos.length / 2] / 1e6);
+    private String measurePass(int writerCount, int readerCount, String nodeProcess) throws IOException {
+        double clientSeconds = readCpuSeconds("self");
+        double nodeSeconds = readCpuSeconds(nodeProcess);
+        double writeMillis = timeThreads(firstFile -> writeFiles(firstFile, writerCount));
+        double readMillis = timeThreads(firstFile -> readFiles(firstFile, readerCount));
+        double deleteMillis = timeThreads(this::deleteFiles);
+        double gibibytes = files.length / GIB * fileBytes;
+        return String.format(
+                "ms: write %.1f, read %.1f, delete %.1f; core-seconds per GiB: client %.2f, node %.2f",
+                writeMillis,
+                readMillis,
+                deleteMillis,
+                (readCpuSeconds("self") - clientSeconds) / gibibytes,
+                (readCpuSeconds(nodeProcess) - nodeSeconds) / gibibytes);
     }
 
-    private static void measureStream(SpillSession session, ProcessHandle node) throws IOException {
-        int gibibytes = 3;
-        double clientSeconds = readCpuSeconds(ProcessHandle.current());
-        double nodeSeconds = readCpuSeconds(node);
-        long writeNanos = 0;
+    private double timeThreads(ThreadTask task) {
         long startNanos = System.nanoTime();
-        for (int index = 0; index < 4 * gibibytes; index++) {
-            writeNanos += cycleFile(session, 256 * MIB);
-        }
-        long readNanos = System.nanoTime() - startNanos - writeNanos;
-        System.out.printf(
-                "write %.1f GiB/s, read %.1f GiB/s, core-seconds per GiB: client %.2f, node %.2f%n",
-                gibibytes * 1e9 / writeNanos,
-                gibibytes * 1e9 / readNanos,
-                (readCpuSeconds(ProcessHandle.current()) - clientSeconds) / gibibytes,
-                (readCpuSeconds(node) - nodeSeconds) / gibibytes);
+        IntStream.range(0, files.length / fileCount).parallel().forEach(thread -> {
+            try {
+                task.run(thread * fileCount);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        return (System.nanoTime() - startNanos) / 1e6;
     }
 
-    private static void measureFiles(SpillSession session, int size, Path baseline) throws IOException {
-        int fileCount = Math.min(2000, 512 * MIB / size);
-        long startNanos = System.nanoTime();
-        for (int index = 0; index < fileCount; index++) {
-            cycleFile(session, size);
-        }
-        long middleNanos = System.nanoTime();
-        for (int index = 0; index < fileCount; index++) {
-            writeStream(Files.newOutputStream(baseline), size);
-            readStream(Files.newInputStream(baseline));
-            Files.delete(baseline);
-        }
-        System.out.printf(
-                "%d KiB: %.3f ms a file, page cache %.3f ms%n",
-                size >> 10,
-                (middleNanos - startNanos) / 1e6 / fileCount,
-                (System.nanoTime() - middleNanos) / 1e6 / fileCount);
-    }
-
-    /** Writes, reads and deletes a file, and returns the duration of the write. */
-    private static long cycleFile(SpillSession session, int size) throws IOException {
-        long startNanos = System.nanoTime();
-        SpillFile file = session.createFile();
-        writeStream(file.openOutputStream(), size);
-        long writeNanos = System.nanoTime() - startNanos;
-        readStream(file.openInputStream());
-        file.delete();
-        return writeNanos;
-    }
-
-    private static void writeStream(OutputStream output, int size) throws IOException {
-        try (output) {
-            for (int position = 0; position < size; position += BYTES.length) {
-                output.write(BYTES, 0, Math.min(BYTES.length, size - position));
+    private void writeFiles(int firstFile, int openCount) throws IOException {
+        byte[] bytes = new byte[callBytes];
+        new Random().nextBytes(bytes);
+        OutputStream[] outputs = new OutputStream[openCount];
+        for (int file = firstFile; file < firstFile + fileCount; file += openCount) {
+            for (int index = 0; index < openCount; index++) {
+                files[file + index] = local ? null : session.createFile();
+                outputs[index] =
+                        local ? new FileOutputStream(getPath(file + index)) : files[file + index].openOutputStream();
+            }
+            for (int position = 0; position < fileBytes; position += callBytes) {
+                for (OutputStream output : outputs) {
+                    output.write(bytes, 0, Math.min(callBytes, fileBytes - position));
+                }
+            }
+            for (OutputStream output : outputs) {
+                output.close();
             }
         }
     }
 
-    private static void readStream(InputStream input) throws IOException {
-        try (input) {
-            while (input.read(BYTES) >= 0) {
-                // The client verifies each block's checksum.
+    private void readFiles(int firstFile, int openCount) throws IOException {
+        byte[] bytes = new byte[callBytes];
+        InputStream[] inputs = new InputStream[openCount];
+        for (int file = firstFile; file < firstFile + fileCount; file += openCount) {
+            for (int index = 0; index < openCount; index++) {
+                inputs[index] =
+                        local ? new FileInputStream(getPath(file + index)) : files[file + index].openInputStream();
+            }
+            for (int position = 0; position < fileBytes; position += callBytes) {
+                for (InputStream input : inputs) {
+                    if (input.read(bytes) != Math.min(callBytes, fileBytes - position)) {
+                        throw new IOException("A read at position " + position + " is short");
+                    }
+                }
+            }
+            for (InputStream input : inputs) {
+                input.close();
             }
         }
     }
 
-    private static double readCpuSeconds(ProcessHandle process) {
-        return process.info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
+    private void deleteFiles(int firstFile) throws IOException {
+        for (int file = firstFile; file < firstFile + fileCount; file++) {
+            if (local) {
+                Files.delete(Paths.get(getPath(file)));
+            } else {
+                files[file].delete();
+            }
+        }
+    }
+
+    private String getPath(int file) {
+        return directory.resolve(Integer.toString(file)).toString();
+    }
+
+    /** Returns utime and stime of proc_pid_stat(5), which count in hundredths of a second. */
+    private static double readCpuSeconds(String process) throws IOException {
+        String text = new String(Files.readAllBytes(Paths.get("/proc", process, "stat")), StandardCharsets.ISO_8859_1);
+        String[] fields = text.substring(text.lastIndexOf(')') + 2).split(" ", -1);
+        return (Long.parseLong(fields[11]) + Long.parseLong(fields[12])) / 100.0;
     }
 }

@@ -114,8 +114,8 @@ class InvalidRequestTest extends SharedClusterTest {
     void storesZerosFromTruncatedSharedMemory() throws IOException {
         TestFiles.writeFile(session, 2, 8 * MIB).delete();
         try (RawConnection connection = openRawSession()) {
-            connection.sendHeader(MessageType.CREATE_SHARED_MEMORY, 0, 0, 0);
-            Files.write(Path.of(WireText.decodeText(connection.expectSuccess()) + ".append"), new byte[0]);
+            connection.sendHeader(MessageType.CREATE_SEGMENT, FrameHeader.WRITABLE, 0, 0);
+            Files.write(Path.of(WireText.decodeText(connection.expectSuccess())), new byte[0]);
             connection.sendHeader(MessageType.APPEND, FrameHeader.SHARED | FrameHeader.SEAL, 0, MIB);
             connection.expectSuccess();
             connection.sendHeader(MessageType.READ, 0, 0, MIB);

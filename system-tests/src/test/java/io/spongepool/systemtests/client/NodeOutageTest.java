@@ -113,13 +113,14 @@ class NodeOutageTest extends SharedClusterTest {
         Process task = startTask(List.of(), "hold");
         try {
             assertThat(task.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("holding shared memory");
-            assertThat(owner.getMemoryDirectory().resolve("transfer")).isEmptyDirectory();
             assertThat(Files.readString(nodeMappings)).contains("/transfer/");
         } finally {
             task.destroyForcibly();
         }
         await().atMost(Duration.ofSeconds(60))
                 .until(() -> !Files.readString(nodeMappings).contains("/transfer/"));
+        await().untilAsserted(() ->
+                assertThat(owner.getMemoryDirectory().resolve("transfer")).isEmptyDirectory());
     }
 
     @Test

@@ -96,7 +96,7 @@ final class TaskProcess {
         try (SpillInputStream input =
                 TestFiles.writeFile(session, 1, 32 * TestFiles.MIB).openInputStream()) {
             TestFiles.verifyNextBytes(input, 1, 16 * TestFiles.MIB);
-            boolean mapped = Files.readString(Path.of("/proc/self/maps")).contains(".append (deleted)");
+            boolean mapped = Files.readString(Path.of("/proc/self/maps")).contains("/transfer/");
             System.out.println(mapped ? "holding shared memory" : "holding");
             new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
             TestFiles.verifyNextBytes(input, 1, 16 * TestFiles.MIB);

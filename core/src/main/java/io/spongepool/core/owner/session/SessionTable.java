@@ -2,6 +2,7 @@ package io.spongepool.core.owner.session;
 
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.api.SpillService;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
@@ -46,6 +47,29 @@ public final class SessionTable {
 
     public Collection<Session> getSessions() {
         return sessions.values();
+    }
+
+    /** Returns why another session of the user and process in {@code descriptor} is refused, or null. */
+    public @Nullable Failure checkLimits(SessionDescriptor descriptor) {
+        int userCount = 0;
+        int processCount = 0;
+        for (Session session : sessions.values()) {
+            userCount += session.getDescriptor().userId() == descriptor.userId() ? 1 : 0;
+            processCount += session.getDescriptor().processId() == descriptor.processId() ? 1 : 0;
+        }
+        if (descriptor.processId() != 0 && processCount >= SpillService.MAX_SESSIONS_PER_PROCESS) {
+            return createLimitFailure("Process " + descriptor.processId(), processCount);
+        }
+        if (userCount >= SpillService.MAX_SESSIONS_PER_USER) {
+            return createLimitFailure("User " + Integer.toUnsignedString(descriptor.userId()), userCount);
+        }
+        return sessions.size() >= SpillService.MAX_SESSION_COUNT
+                ? createLimitFailure("The node", sessions.size())
+                : null;
+    }
+
+    private static Failure createLimitFailure(String subject, int limit) {
+        return new Failure(Failure.Kind.NO_SPACE, subject + " has reached its limit of " + limit + " sessions");
     }
 
     public void open(SessionDescriptor descriptor) {

@@ -11,33 +11,18 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** Background work for sessions that have no call in progress, on daemon threads that end when they are idle. */
-final class SessionMaintenance {
+/** Delivers the closes of sessions whose node was down, on daemon threads that end when they are idle. */
+final class DeferredCloser {
     private static final long INTERVAL_SECONDS = 1;
-    private static final ScheduledExecutorService REATTACH_EXECUTOR = createExecutor("spongepool-session-reattach");
 
     /** One for each socket, because a close blocks until its timeout while the node is frozen. */
     private static final Map<Path, ScheduledExecutorService> CLOSE_EXECUTORS = new ConcurrentHashMap<>();
 
-    private SessionMaintenance() {}
-
-    /** Reattaches an idle session after a restart of a node that cannot see this process and would end the session. */
-    static void keepAttached(NodeConnection connection) {
-        repeatUntil(REATTACH_EXECUTOR, () -> {
-            connection.lock.lock();
-            try {
-                connection.pollSocket();
-                return !connection.isUsable();
-            } finally {
-                connection.lock.unlock();
-            }
-        });
-    }
+    private DeferredCloser() {}
 
     /** Closes a session once its node is back, which would otherwise keep the files until this process ends. */
     static void closeLater(Path socket, ByteBuffer identity) {
-        ScheduledExecutorService executor =
-                CLOSE_EXECUTORS.computeIfAbsent(socket, unused -> createExecutor("spongepool-session-close"));
+        ScheduledExecutorService executor = CLOSE_EXECUTORS.computeIfAbsent(socket, unused -> createExecutor());
         repeatUntil(executor, () -> {
             try (AdminClient client = AdminClient.open(socket)) {
                 client.sendRequest(new Request(MessageType.ATTACH_SESSION, identity));
@@ -60,9 +45,9 @@ final class SessionMaintenance {
                 TimeUnit.SECONDS);
     }
 
-    private static ScheduledExecutorService createExecutor(String threadName) {
+    private static ScheduledExecutorService createExecutor() {
         ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, task -> {
-            Thread thread = new Thread(task, threadName);
+            Thread thread = new Thread(task, "spongepool-session-close");
             thread.setDaemon(true);
             return thread;
         });

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Deferred closes that wait for a frozen node must not delay the sessions of another node. */
 @Timeout(120)
-class SessionMaintenanceTest {
+class DeferredCloserTest {
     /** The default of the node's {@code session.detached-timeout}. */
     private static final Duration DETACHED_TIMEOUT = Duration.ofSeconds(20);
 
@@ -39,7 +39,7 @@ class SessionMaintenanceTest {
         frozenNode = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         frozenNode.bind(UnixDomainSocketAddress.of(frozenSocket));
         for (int index = 0; index < BLOCKED_CLOSE_COUNT; index++) {
-            SessionMaintenance.closeLater(frozenSocket, createIdentity(index));
+            DeferredCloser.closeLater(frozenSocket, createIdentity(index));
         }
         blockedConnection = frozenNode.accept();
     }
@@ -52,18 +52,8 @@ class SessionMaintenanceTest {
     }
 
     @Test
-    void reattachesIdleSessionWhileAnotherNodeIsFrozen() throws IOException {
-        healthyNode.processVisible = false;
-        SpillSession session = SpillSession.open(healthyNode.socket, "task");
-        try (session) {
-            healthyNode.closeConnection();
-            awaitRequest(MessageType.ATTACH_SESSION);
-        }
-    }
-
-    @Test
     void deliversDeferredCloseWhileAnotherNodeIsFrozen() {
-        SessionMaintenance.closeLater(healthyNode.socket, createIdentity(BLOCKED_CLOSE_COUNT));
+        DeferredCloser.closeLater(healthyNode.socket, createIdentity(BLOCKED_CLOSE_COUNT));
         awaitRequest(MessageType.CLOSE_SESSION);
     }
 

@@ -1,0 +1,283 @@
+package io.spongepool.client;
+
+import io.spongepool.protocol.ProtocolLimits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The buffers of all sessions of this JVM, within one limit. {@link #lock} guards this object and the state of those
+ * sessions and their connections. It is not held while file bytes are copied. See journal/client-memory.md.
+ */
+final class ClientMemory {
+    static final String LIMIT_PROPERTY = "spongepool.client.memory.mib";
+
+    private static final int DEFAULT_LIMIT_MIB = 64;
+    private static final int MIN_LIMIT_MIB = 8;
+    private static final int MAX_LIMIT_MIB = ProtocolLimits.MAX_SEGMENT_COUNT / 2;
+
+    /** Enough for the next session with small files to avoid page faults. */
+    private static final int MAX_SPARE_SEGMENTS = 2;
+
+    private static final long IDLE_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A shared segment that has been empty for less is probably between two transfers. */
+    private static final long MIN_SHARED_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Nothing signals that another session has released a buffer or that another thread has left its call. */
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static @Nullable ClientMemory instance;
+
+    final ReentrantLock lock = new ReentrantLock();
+    final int limitBytes;
+    final SmallFileCache cache;
+
+    /** The capacity of the buffers of unanswered appends, and of all buffers of reads. */
+    int pendingAppendBytes;
+
+    int readBytes;
+
+    private final SegmentPool privatePool = new SegmentPool(this);
+    private final List<Segment> segments = new ArrayList<>();
+    private final List<BufferHolder> holders = new ArrayList<>();
+    private final Random random = new Random();
+    private int reservedSegmentCount;
+    private int maxPrivateSegmentCount;
+
+    ClientMemory(int limitMib) {
+        limitBytes = limitMib << 20;
+        maxPrivateSegmentCount = limitMib;
+        cache = new SmallFileCache(limitBytes / 8);
+    }
+
+    static synchronized ClientMemory getInstance() {
+        if (instance == null) {
+            instance = new ClientMemory(parseLimit(
+                    System.getProperty(LIMIT_PROPERTY), Runtime.getRuntime().maxMemory()));
+        }
+        return instance;
+    }
+
+    /** The default leaves a part of {@code -XX:MaxDirectMemorySize}, which equals the heap size unless it is set. */
+    static int parseLimit(@Nullable String value, long maxHeapBytes) {
+        if (value == null || value.trim().isEmpty()) {
+            return (int) Math.max(MIN_LIMIT_MIB, Math.min(DEFAULT_LIMIT_MIB, (maxHeapBytes >> 20) * 2 / 3));
+        }
+        int limitMib = value.trim().matches("[0-9]{1,4}") ? Integer.parseInt(value.trim()) : 0;
+        if (limitMib < MIN_LIMIT_MIB || limitMib > MAX_LIMIT_MIB) {
+            throw new IllegalArgumentException(LIMIT_PROPERTY + " is \"" + value + "\"; expected a number from "
+                    + MIN_LIMIT_MIB + " to " + MAX_LIMIT_MIB);
+        }
+        return limitMib;
+    }
+
+    int getAllocatedBytes() {
+        return segments.size() * ProtocolLimits.SEGMENT_BYTES;
+    }
+
+    int getHolderCount() {
+        return Math.max(1, holders.size());
+    }
+
+    /** Returns each stream's part of half the limit, if {@code extraStreamCount} more were in use. */
+    int getShareBytes(int extraStreamCount) {
+        return limitBytes / 2 / Math.max(1, holders.size() + extraStreamCount);
+    }
+
+    /** Counts {@code holder} as a stream in use. Idempotent. */
+    void addHolder(BufferHolder holder) {
+        if (holder.holderIndex < 0) {
+            holder.holderIndex = holders.size();
+            holders.add(holder);
+            holder.file.holders.add(holder);
+        }
+    }
+
+    void removeHolder(BufferHolder holder) {
+        if (holder.holderIndex >= 0) {
+            BufferHolder last = holders.remove(holders.size() - 1);
+            if (!last.equals(holder)) {
+                holders.set(holder.holderIndex, last);
+                last.holderIndex = holder.holderIndex;
+            }
+            holder.holderIndex = -1;
+            holder.file.holders.remove(holder);
+        }
+    }
+
+    List<BufferHolder> listHolders(SpillSession session) {
+        List<BufferHolder> result = new ArrayList<>();
+        for (BufferHolder holder : holders) {
+            if (holder.session.equals(session)) {
+                result.add(holder);
+            }
+        }
+        return result;
+    }
+
+    /** Returns a buffer of {@code bytes}, preferably from {@code pool}, or null if that needs a wait or an eviction. */
+    @Nullable
+    TransferBuffer allocateBuffer(SharedSegmentPool pool, int bytes) {
+        int pageCount = TransferBuffer.countPages(bytes);
+        TransferBuffer buffer = pool.allocateBuffer(pageCount);
+        if (buffer != null || pool.requestSegment()) {
+            return buffer;
+        }
+        buffer = privatePool.allocateBuffer(pageCount);
+        return buffer == null && addPrivateSegment() ? privatePool.allocateBuffer(pageCount) : buffer;
+    }
+
+    /** Returns a buffer of at most {@code bytes}, rounded up to pages. May release the lock. */
+    TransferBuffer awaitBuffer(BufferHolder requester, SharedSegmentPool pool, int bytes) throws IOException {
+        boolean waited = false;
+        while (true) {
+            requester.file.checkUsable();
+            TransferBuffer buffer = allocateBuffer(pool, bytes);
+            if (buffer != null) {
+                return buffer;
+            }
+            if (pool.isGrowing()) {
+                requester.connection.awaitProgress();
+                continue;
+            }
+            if (cache.evictFile() || evictOversizedHolder()) {
+                continue;
+            }
+            for (int pageCount = TransferBuffer.countPages(bytes) / 2; pageCount > 0; pageCount /= 2) {
+                buffer = pool.allocateBuffer(pageCount);
+                buffer = buffer != null ? buffer : privatePool.allocateBuffer(pageCount);
+                if (buffer != null) {
+                    return buffer;
+                }
+            }
+            if (maxPrivateSegmentCount == 0) {
+                maxPrivateSegmentCount = 1;
+                throw new IOException("Cannot allocate 1 MiB of direct memory; raise -XX:MaxDirectMemorySize");
+            }
+            // While many appends are pending, their replies free buffers, and an eviction would only split a transfer.
+            waited = !((waited || pendingAppendBytes < limitBytes / 16) && evictAnyHolder());
+            if (waited) {
+                requester.connection.awaitProgress(POLL_NANOS);
+            }
+        }
+    }
+
+    /** Evicts one stream, drawn at random, if it holds far more than its share. May release the lock. */
+    boolean evictOversizedHolder() {
+        if (holders.isEmpty()) {
+            return false;
+        }
+        BufferHolder holder = holders.get(random.nextInt(holders.size()));
+        return holder.getHeldBytes() > Math.max(256 << 10, 4 * getShareBytes(0)) && evictHolder(holder);
+    }
+
+    /** Reserves room for a shared segment. A quarter of the limit stays available to all sessions. */
+    boolean reserveSharedSegment() {
+        int maxCount = limitBytes / ProtocolLimits.SEGMENT_BYTES;
+        while (segments.size() - privatePool.segments.size() + reservedSegmentCount >= maxCount - maxCount / 4) {
+            if (!freeEmptySegment(false, MIN_SHARED_IDLE_NANOS) && !cache.evictFile()) {
+                return false;
+            }
+        }
+        if (!makeRoom(MIN_SHARED_IDLE_NANOS)) {
+            return false;
+        }
+        reservedSegmentCount++;
+        return true;
+    }
+
+    void cancelSharedReservation() {
+        reservedSegmentCount--;
+    }
+
+    void addSegment(Segment segment) {
+        segments.add(segment);
+        segment.pool.segments.add(segment);
+    }
+
+    void removeSegment(Segment segment) {
+        segments.remove(segment);
+    }
+
+    /** Returns memory that is not in use to the nodes and the operating system. */
+    void freeIdleSegments() {
+        cache.evictIdleFiles();
+        while (freeEmptySegment(false, IDLE_SEGMENT_NANOS)) {
+            // Each call frees one.
+        }
+        freeSpareSegments(IDLE_SEGMENT_NANOS);
+    }
+
+    /** Frees private segments that have been empty for {@code idleNanos}, except a few. */
+    void freeSpareSegments(long idleNanos) {
+        while (privatePool.segments.size() > MAX_SPARE_SEGMENTS && freeEmptySegment(true, idleNanos)) {
+            // Each call frees one.
+        }
+    }
+
+    private boolean addPrivateSegment() {
+        if (privatePool.segments.size() >= maxPrivateSegmentCount || !makeRoom(0)) {
+            return false;
+        }
+        try {
+            addSegment(new Segment(privatePool, ByteBuffer.allocateDirect(ProtocolLimits.SEGMENT_BYTES), -1));
+            return true;
+        } catch (OutOfMemoryError e) {
+            // Each failure costs a full garbage collection, so the streams share what they have from now on.
+            maxPrivateSegmentCount = privatePool.segments.size();
+            return false;
+        }
+    }
+
+    private boolean makeRoom(long sharedIdleNanos) {
+        return (segments.size() + reservedSegmentCount) * ProtocolLimits.SEGMENT_BYTES < limitBytes
+                || freeEmptySegment(true, 0)
+                || freeEmptySegment(false, sharedIdleNanos);
+    }
+
+    private boolean freeEmptySegment(boolean privateMemory, long idleNanos) {
+        for (int index = segments.size() - 1; index >= 0; index--) {
+            Segment segment = segments.get(index);
+            if (segment.isEmpty()
+                    && segment.pool.equals(privatePool) == privateMemory
+                    && System.nanoTime() - segment.emptySinceNanos >= idleNanos) {
+                segment.pool.freeSegment(segment);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A merge uses its streams in turn, so the least recently used one is the worst choice. A random one is neutral. */
+    private boolean evictAnyHolder() {
+        int startIndex = random.nextInt(Math.max(1, holders.size()));
+        for (int count = 0; count < holders.size(); count++) {
+            BufferHolder holder = holders.get((startIndex + count) % holders.size());
+            if (holder.getHeldBytes() > 0 && evictHolder(holder)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns false if {@code holder} is in a call, and otherwise releases the lock meanwhile. */
+    private boolean evictHolder(BufferHolder holder) {
+        if (holder.streamLock.isHeldByCurrentThread() || !holder.streamLock.tryLock()) {
+            return false;
+        }
+        lock.unlock();
+        try {
+            holder.evictBuffers();
+        } finally {
+            holder.streamLock.unlock();
+            lock.lock();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,72 @@
+package io.spongepool.client;
+
+import io.spongepool.protocol.ProtocolLimits;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+
+/** One mebibyte of off-heap memory, private or shared with a node, and its free pages. Guarded by the memory's lock. */
+final class Segment {
+    static final int PAGE_BYTES = BlockFormat.BLOCK_BYTES;
+    static final int PAGE_COUNT = ProtocolLimits.SEGMENT_BYTES / PAGE_BYTES;
+
+    final SegmentPool pool;
+    final ByteBuffer bytes;
+
+    /** The index in the node's table of the connection, or -1 for private memory. */
+    final int sharedIndex;
+
+    /** Whether the connection that shared the memory is lost. Its node may still access it, so nothing is allocated. */
+    boolean retired;
+
+    long emptySinceNanos = System.nanoTime();
+
+    private final BitSet usedPages = new BitSet(PAGE_COUNT);
+    private int usedPageCount;
+
+    /** No run of free pages is longer. */
+    private int maxRunLength = PAGE_COUNT;
+
+    Segment(SegmentPool pool, ByteBuffer bytes, int sharedIndex) {
+        this.pool = pool;
+        this.bytes = bytes;
+        this.sharedIndex = sharedIndex;
+    }
+
+    boolean isShared() {
+        return sharedIndex >= 0 && !retired;
+    }
+
+    boolean isEmpty() {
+        return usedPageCount == 0;
+    }
+
+    /** Returns the first page of the lowest free run of {@code pageCount}, or -1. */
+    int allocatePages(int pageCount) {
+        if (pageCount > maxRunLength) {
+            return -1;
+        }
+        for (int startPage = usedPages.nextClearBit(0); startPage + pageCount <= PAGE_COUNT; ) {
+            int nextUsedPage = usedPages.nextSetBit(startPage);
+            if (nextUsedPage < 0 || nextUsedPage >= startPage + pageCount) {
+                usedPages.set(startPage, startPage + pageCount);
+                usedPageCount += pageCount;
+                return startPage;
+            }
+            startPage = usedPages.nextClearBit(nextUsedPage);
+        }
+        maxRunLength = pageCount - 1;
+        return -1;
+    }
+
+    void releasePages(int startPage, int pageCount) {
+        usedPages.clear(startPage, startPage + pageCount);
+        usedPageCount -= pageCount;
+        maxRunLength = PAGE_COUNT - usedPageCount;
+        if (isEmpty()) {
+            emptySinceNanos = System.nanoTime();
+            if (retired) {
+                pool.freeSegment(this);
+            }
+        }
+    }
+}

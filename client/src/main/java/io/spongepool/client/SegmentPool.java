@@ -1,0 +1,34 @@
+package io.spongepool.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Segments that are interchangeable. Guarded by the memory's lock. */
+class SegmentPool {
+    final ClientMemory memory;
+
+    /** Those that may be allocated from, lowest first so that the last ones become empty. */
+    final List<Segment> segments = new ArrayList<>();
+
+    SegmentPool(ClientMemory memory) {
+        this.memory = memory;
+    }
+
+    final @Nullable TransferBuffer allocateBuffer(int pageCount) {
+        for (int index = 0; index < segments.size(); index++) {
+            int startPage = segments.get(index).allocatePages(pageCount);
+            if (startPage >= 0) {
+                return new TransferBuffer(segments.get(index), startPage, pageCount);
+            }
+        }
+        return null;
+    }
+
+    /** Frees or unmaps an empty segment. */
+    void freeSegment(Segment segment) {
+        segments.remove(segment);
+        memory.removeSegment(segment);
+        DirectMemory.freeBuffer(segment.bytes);
+    }
+}

@@ -1,0 +1,115 @@
+package io.spongepool.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.protocol.PipeLayout;
+import io.spongepool.protocol.ProtocolLimits;
+import java.io.Closeable;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.ProtocolFamily;
+import java.net.SocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.GatheringByteChannel;
+import java.nio.channels.ScatteringByteChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blocking byte streams of one connection attempt. An interrupt closes a channel, so only the connection's own
+ * threads use them. Any thread may call {@link #close}, which ends every blocked call.
+ */
+final class Transport {
+    private final List<Closeable> resources = new ArrayList<>();
+    private @Nullable ScatteringByteChannel input;
+    private @Nullable GatheringByteChannel output;
+    private @Nullable OutputStream uninterruptibleOutput;
+    private boolean closed;
+
+    /** Connects over the node's pipes, or over its socket if it has none that this process can use. */
+    void connect(Path socket) throws IOException {
+        try {
+            PipeHandshake.connect(this, PipeLayout.getDirectory(socket));
+        } catch (IOException pipeFailure) {
+            connectSocket(socket, pipeFailure);
+        }
+    }
+
+    /** Makes {@link #close} close {@code resource}, and returns it. */
+    synchronized <T extends Closeable> T registerResource(T resource) throws IOException {
+        if (closed) {
+            resource.close();
+            throw new ClosedChannelException();
+        }
+        resources.add(resource);
+        return resource;
+    }
+
+    void setPipes(FileChannel replyPipe, FileOutputStream requestPipe) {
+        input = replyPipe;
+        output = requestPipe.getChannel();
+        uninterruptibleOutput = requestPipe;
+    }
+
+    ScatteringByteChannel getInput() {
+        return requireNonNull(input);
+    }
+
+    GatheringByteChannel getOutput() {
+        return requireNonNull(output);
+    }
+
+    boolean supportsCallerWrites() {
+        return uninterruptibleOutput != null;
+    }
+
+    /** Writes on any thread. Nothing can end this call, so the pipe must have room for {@code length} bytes. */
+    synchronized void writeFromCaller(byte[] bytes, int length) throws IOException {
+        requireNonNull(uninterruptibleOutput).write(bytes, 0, length);
+    }
+
+    synchronized boolean isClosed() {
+        return closed;
+    }
+
+    synchronized void close() {
+        closed = true;
+        for (Closeable resource : resources) {
+            try {
+                resource.close();
+            } catch (IOException e) {
+                Logger.getLogger(Transport.class.getName()).log(Level.FINE, "Cannot close a descriptor", e);
+            }
+        }
+        resources.clear();
+    }
+
+    private void connectSocket(Path socket, IOException pipeFailure) throws IOException {
+        SocketAddress address;
+        SocketChannel channel;
+        try {
+            address = (SocketAddress) Class.forName("java.net.UnixDomainSocketAddress")
+                    .getMethod("of", Path.class)
+                    .invoke(null, socket);
+            channel = (SocketChannel) SocketChannel.class
+                    .getMethod("open", ProtocolFamily.class)
+                    .invoke(null, StandardProtocolFamily.valueOf("UNIX"));
+        } catch (ReflectiveOperationException e) {
+            // Java has Unix sockets from version 16.
+            throw new IOException("Cannot connect over its pipes: " + pipeFailure, pipeFailure);
+        }
+        registerResource(channel).setOption(StandardSocketOptions.SO_SNDBUF, ProtocolLimits.MAX_TRANSFER_BYTES);
+        channel.connect(address);
+        input = channel;
+        output = channel;
+    }
+}

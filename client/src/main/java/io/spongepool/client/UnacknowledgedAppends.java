@@ -1,0 +1,197 @@
+package io.spongepool.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.protocol.ErrorCode;
+import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.MessageType;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One file's appends from their submission to their reply. Guarded by the memory's lock unless a method says otherwise. */
+final class UnacknowledgedAppends {
+    private final SpillFile file;
+    private final SpillSession session;
+    private final ClientMemory memory;
+    private final boolean keepsRefusedBytes;
+
+    /** The failed appends whose bytes go to the overflow stream, in any order. */
+    private final List<AppendRequest> refusedAppends = new ArrayList<>(0);
+
+    private volatile @Nullable RequestFailure firstFailure;
+    private volatile long acknowledgedOffset;
+    private int pendingCount;
+
+    UnacknowledgedAppends(SpillFile file, boolean keepsRefusedBytes) {
+        this.file = file;
+        this.session = file.session;
+        this.memory = session.memory;
+        this.keepsRefusedBytes = keepsRefusedBytes;
+    }
+
+    /** Needs no lock. */
+    @Nullable
+    RequestFailure getFailure() {
+        return firstFailure;
+    }
+
+    /** Needs no lock. */
+    long getAcknowledgedOffset() {
+        return acknowledgedOffset;
+    }
+
+    /** Returns whether the node has refused bytes that are kept for the overflow stream. Needs no lock. */
+    boolean hasRefusedBytes() {
+        RequestFailure failure = firstFailure;
+        return keepsRefusedBytes && failure != null && failure.code == ErrorCode.NO_SPACE;
+    }
+
+    /** Returns the size of the kept bytes once no further append can be refused, and before that 0. */
+    int getRefusedBytes() {
+        int bytes = 0;
+        for (int index = 0; pendingCount == 0 && index < refusedAppends.size(); index++) {
+            bytes += refusedAppends.get(index).length;
+        }
+        return bytes;
+    }
+
+    /** Takes ownership of {@code buffer}. {@code endChecksum} is that of the partial block at the append's end. */
+    void submitAppend(long offset, @Nullable TransferBuffer buffer, int length, int flags, int endChecksum) {
+        if (buffer != null) {
+            buffer.trimCapacity(length);
+        }
+        AppendRequest request = new AppendRequest(offset, buffer, length, flags, endChecksum);
+        if (firstFailure != null) {
+            RequestQueue.completeRequest(request, firstFailure);
+        } else {
+            file.submitted = true;
+            if (request.cached) {
+                recordAcknowledgment(request);
+            }
+            session.submitTransfer(request);
+        }
+    }
+
+    void awaitReplies() throws IOException {
+        while (pendingCount > 0) {
+            session.connection.awaitProgress();
+            file.checkUsable();
+        }
+    }
+
+    /** Seals the file after a failure, when no append is pending. Call it without the lock. */
+    void sealAcknowledgedBytes() throws IOException {
+        Request request = new Request(MessageType.APPEND);
+        request.flags = FrameHeader.SEAL;
+        request.fileId = file.id;
+        request.offset = acknowledgedOffset;
+        memory.lock.lock();
+        try {
+            file.checkUsable();
+            if (acknowledgedOffset > 0) {
+                session.connection.awaitReply(request);
+            }
+        } finally {
+            memory.lock.unlock();
+        }
+    }
+
+    /** Writes and releases the payload of the kept bytes. Call it without the lock, when no append is pending. */
+    void writeRefusedBytes(OutputStream target) throws IOException {
+        try {
+            Collections.sort(refusedAppends);
+            byte[] payload = new byte[BlockFormat.PAYLOAD_BYTES];
+            for (AppendRequest request : refusedAppends) {
+                ByteBuffer bytes = request.sliceBody();
+                while (bytes.hasRemaining()) {
+                    int count = Math.min(
+                            bytes.remaining(), BlockFormat.getRemainingPayloadBytes(request.offset + bytes.position()));
+                    bytes.get(payload, 0, count).position(Math.min(bytes.limit(), bytes.position() + Integer.BYTES));
+                    target.write(payload, 0, count);
+                }
+            }
+        } finally {
+            memory.lock.lock();
+            try {
+                discardRefusedBytes();
+            } finally {
+                memory.lock.unlock();
+            }
+        }
+    }
+
+    void discardRefusedBytes() {
+        for (AppendRequest request : refusedAppends) {
+            requireNonNull(request.buffer).release();
+        }
+        refusedAppends.clear();
+    }
+
+    private void recordAcknowledgment(AppendRequest request) {
+        long endOffset = request.offset + request.length;
+        if (endOffset > acknowledgedOffset) {
+            session.acknowledgedBytes += BlockFormat.toPosition(endOffset) - BlockFormat.toPosition(acknowledgedOffset);
+            acknowledgedOffset = endOffset;
+            file.tailChecksum = request.endChecksum;
+        }
+    }
+
+    private final class AppendRequest extends Request implements Comparable<AppendRequest> {
+        final int endChecksum;
+
+        /** Whether the cache has the file, which is then complete whatever the reply. */
+        final boolean cached = file.cachedContents != null;
+
+        AppendRequest(long offset, @Nullable TransferBuffer buffer, int length, int flags, int endChecksum) {
+            super(MessageType.APPEND);
+            this.fileId = file.id;
+            this.offset = offset;
+            this.buffer = buffer;
+            this.length = length;
+            this.flags = flags;
+            this.endChecksum = endChecksum;
+            chargePending(1);
+        }
+
+        /** The replay of a first append would create a deleted file again. */
+        @Override
+        boolean isReplayable() {
+            return file.state != SpillFile.State.DELETED;
+        }
+
+        @Override
+        void onComplete() {
+            chargePending(-1);
+            if (failure == null) {
+                session.refused &= length == 0;
+                recordAcknowledgment(this);
+                memory.cache.unpinFile(file);
+            } else if (firstFailure == null) {
+                session.refused |= failure.code == ErrorCode.NO_SPACE;
+                firstFailure = cached ? null : failure;
+            }
+            if (buffer != null && failure != null && hasRefusedBytes() && file.isUsable()) {
+                refusedAppends.add(this);
+            } else if (buffer != null) {
+                buffer.release();
+            }
+        }
+
+        @Override
+        public int compareTo(AppendRequest other) {
+            return Long.compare(offset, other.offset);
+        }
+
+        private void chargePending(int sign) {
+            int bytes = buffer == null ? 0 : sign * buffer.getCapacity();
+            pendingCount += sign;
+            session.pendingAppendBytes += bytes;
+            memory.pendingAppendBytes += bytes;
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.spongepool.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RefusedWriteTest {
+    private static final int MIB = 1 << 20;
+
+    private final byte[] expected = new byte[6 * MIB + 5];
+    private MockNode node;
+    private SpillSession session;
+
+    @BeforeEach
+    void openSession(@TempDir Path directory) throws IOException {
+        new Random(1).nextBytes(expected);
+        node = new MockNode(directory);
+        session = SpillSession.open(node.socket, "task", new ClientMemory(8));
+    }
+
+    @AfterEach
+    void closeSession() throws IOException {
+        session.close();
+        node.close();
+        assertThat(session.memory.pendingAppendBytes).isZero();
+        assertThat(session.memory.getAllocatedBytes()).isLessThanOrEqualTo(2 * MIB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2000, 2 * MIB, 6 * MIB})
+    void readsTruncatedFileOnlyOnRequest(int capacityBytes) throws IOException {
+        node.maxFileBytes = capacityBytes;
+        SpillFile file = session.createFile();
+        SpillOutputStream output = file.openOutputStream();
+        assertThatThrownBy(() -> writeAndSync(output)).isInstanceOf(CapacityExceededException.class);
+        assertThatThrownBy(() -> output.write(1)).isInstanceOf(CapacityExceededException.class);
+        assertThatThrownBy(output::close).isInstanceOf(CapacityExceededException.class);
+        output.close();
+
+        assertThatThrownBy(file::openInputStream)
+                .isInstanceOf(DataUnavailableException.class)
+                .hasMessageContaining("only its first " + file.length() + " bytes");
+        assertThat(file.length()).isBetween(capacityBytes / 2L, (long) capacityBytes);
+        assertThat(file.openAcknowledgedInputStream()).hasBinaryContent(Arrays.copyOf(expected, (int) file.length()));
+    }
+
+    @Test
+    void reportsRefusalOfLastAppendAtClose() throws IOException {
+        node.maxFileBytes = MIB;
+        SpillFile file = session.createFile();
+        SpillOutputStream output = file.openOutputStream();
+        output.write(expected, 0, MIB + 1);
+        assertThatThrownBy(output::close).isInstanceOf(CapacityExceededException.class);
+        assertThatThrownBy(file::openInputStream).isInstanceOf(DataUnavailableException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2000, 2 * MIB, 6 * MIB, 7 * MIB})
+    void continuesInOverflowStream(int capacityBytes) throws IOException {
+        node.maxFileBytes = capacityBytes;
+        ByteArrayOutputStream overflow = new ByteArrayOutputStream();
+        SpillFile file = session.createFile();
+        try (SpillOutputStream output = file.openOutputStream(overflow)) {
+            writeAndSync(output);
+        }
+        int length = (int) file.length();
+        assertThat(length).isBetween(capacityBytes / 2, capacityBytes);
+        assertThat(file.openInputStream()).hasBinaryContent(Arrays.copyOf(expected, length));
+        assertThat(Arrays.mismatch(overflow.toByteArray(), Arrays.copyOfRange(expected, length, expected.length)))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void movesRefusedBytesOfIdleWritersToOverflowWhenMemoryIsNeeded() throws IOException {
+        node.maxFileBytes = 0;
+        int length = MIB + 100;
+        List<ByteArrayOutputStream> overflows = new ArrayList<>();
+        List<SpillOutputStream> outputs = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            overflows.add(new ByteArrayOutputStream());
+            outputs.add(session.createFile().openOutputStream(overflows.get(index)));
+            outputs.get(index).write(expected, index, length);
+        }
+        for (int index = 0; index < outputs.size(); index++) {
+            outputs.get(index).close();
+            assertThat(Arrays.mismatch(
+                            overflows.get(index).toByteArray(), Arrays.copyOfRange(expected, index, index + length)))
+                    .isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void truncatesFileWhenOverflowStreamFails() throws IOException {
+        node.maxFileBytes = MIB;
+        OutputStream overflow = OutputStream.nullOutputStream();
+        overflow.close();
+        SpillFile file = session.createFile();
+        SpillOutputStream output = file.openOutputStream(overflow);
+        assertThatThrownBy(() -> writeAndSync(output)).hasMessageContaining("Stream closed");
+        assertThatThrownBy(output::close).hasMessageContaining("Stream closed");
+        assertThatThrownBy(file::openInputStream).isInstanceOf(DataUnavailableException.class);
+    }
+
+    @Test
+    void keepsRefusedSmallFileAndReportsNextRefusal() throws IOException {
+        node.maxFileBytes = 0;
+        SpillFile file = session.createFile();
+        try (SpillOutputStream output = file.openOutputStream()) {
+            output.write(expected, 0, 100_000);
+        }
+        assertThat(session.getStatistics().writtenBytes().getTotal()).isEqualTo(100_000);
+        SpillOutputStream nextOutput = session.createFile().openOutputStream();
+        nextOutput.write(1);
+        assertThatThrownBy(nextOutput::close).isInstanceOf(CapacityExceededException.class);
+
+        // These writers need all of the memory.
+        node.maxFileBytes = Integer.MAX_VALUE;
+        for (int index = 0; index < 3000; index++) {
+            session.createFile().openOutputStream().write(expected, 1, 3000);
+        }
+        assertThat(file.openInputStream()).hasBinaryContent(Arrays.copyOf(expected, 100_000));
+    }
+
+    private void writeAndSync(SpillOutputStream output) throws IOException {
+        output.write(expected, 0, 1001);
+        output.sync();
+        for (int index = 1001; index < expected.length; index += 100_003) {
+            output.write(ByteBuffer.wrap(expected, index, Math.min(100_003, expected.length - index)));
+        }
+        output.sync();
+    }
+}

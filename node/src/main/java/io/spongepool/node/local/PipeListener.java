@@ -1,0 +1,172 @@
+package io.spongepool.node.local;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.unix.FileDescriptor;
+import io.spongepool.node.os.FileLockOwner;
+import io.spongepool.node.os.NamedPipes;
+import io.spongepool.protocol.PipeLayout;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts connections over named pipes, which every Java version can open. A client creates and locks a claim file with
+ * a random name, and writes to the listen pipe. The node creates two pipes with that name and removes the claim. Runs
+ * on one event loop. See journal/client-transport.md.
+ */
+final class PipeListener implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PipeListener.class);
+
+    /** Any user may create files, but not list the directory or remove the files of others. */
+    private static final int DIRECTORY_MODE = 01733;
+
+    private static final long CLAIM_TIMEOUT_MILLIS = 60_000;
+
+    /** A user's pipes have 64 MiB in all by default, after which new ones get 8 KiB. */
+    private static final int MAX_LARGE_PIPE_CONNECTIONS = 64;
+
+    private static final int LARGE_PIPE_BYTES = 256 << 10;
+
+    private final Path directory;
+    private final int nodeUserId;
+    private final IoEventLoop loop;
+    private final ConnectionAcceptor acceptor;
+    private final ByteBuffer discardedBytes = ByteBuffer.allocateDirect(4096);
+    private @Nullable WatchedDescriptor listenPipe;
+
+    PipeListener(Path socket, int nodeUserId, IoEventLoop loop, ConnectionAcceptor acceptor) {
+        this.directory = PipeLayout.getDirectory(socket);
+        this.nodeUserId = nodeUserId;
+        this.loop = loop;
+        this.acceptor = acceptor;
+    }
+
+    /** Creates the directory and the listen pipe unless they are in use and still exist. */
+    void ensureListening() throws IOException {
+        if (listenPipe == null || !Files.exists(directory.resolve(PipeLayout.LISTEN_PIPE))) {
+            createDirectory();
+        }
+    }
+
+    /** Removes the directory. Call it after the event loop has ended. */
+    @Override
+    public void close() {
+        if (listenPipe == null) {
+            return;
+        }
+        try {
+            forEachEntry(PipeListener::deleteEntry);
+            deleteEntry(directory);
+        } catch (IOException e) {
+            LOGGER.debug("Cannot remove {}", directory, e);
+        }
+    }
+
+    private void createDirectory() throws IOException {
+        Files.createDirectories(directory);
+        if (Files.isSymbolicLink(directory)
+                || !Files.getAttribute(directory, "unix:uid").equals(nodeUserId)) {
+            throw new IOException(directory + " is a link or belongs to another user; remove it");
+        }
+        Files.setAttribute(directory, "unix:mode", 0700);
+        forEachEntry(PipeListener::deleteEntry);
+        WatchedDescriptor newPipe = new WatchedDescriptor(
+                new FileDescriptor(NamedPipes.createPipe(directory.resolve(PipeLayout.LISTEN_PIPE), true)),
+                events -> acceptClaims());
+        Files.setAttribute(directory, "unix:mode", DIRECTORY_MODE);
+        if (listenPipe != null) {
+            listenPipe.close();
+        }
+        listenPipe = newPipe;
+        newPipe.register(loop);
+        newPipe.setInterest(true, false);
+    }
+
+    private void acceptClaims() {
+        try {
+            requireNonNull(listenPipe).fd().read(discardedBytes, 0, discardedBytes.capacity());
+            forEachEntry(this::examineEntry);
+        } catch (IOException e) {
+            LOGGER.warn("Cannot accept connections in {}: {}", directory, e.toString());
+        }
+    }
+
+    private void examineEntry(Path entry) {
+        String name = entry.getFileName().toString();
+        if (name.equals(PipeLayout.LISTEN_PIPE)) {
+            return;
+        }
+        try {
+            BasicFileAttributes attributes =
+                    Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+            FileLockOwner owner =
+                    attributes.isRegularFile() && name.endsWith(PipeLayout.CLAIM_SUFFIX) && Files.isReadable(entry)
+                            ? FileLockOwner.find(entry, PipeLayout.LOCK_OFFSET)
+                            : null;
+            long ageMillis =
+                    System.currentTimeMillis() - attributes.lastModifiedTime().toMillis();
+            if (owner != null) {
+                acceptClaim(entry, name.substring(0, name.length() - PipeLayout.CLAIM_SUFFIX.length()), owner);
+            } else if (attributes.size() > 0 || Math.abs(ageMillis) > CLAIM_TIMEOUT_MILLIS) {
+                deleteEntry(entry);
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot accept a connection in {}", directory, e);
+        }
+    }
+
+    private void acceptClaim(Path claim, String name, FileLockOwner owner) throws IOException {
+        Path requestPath = directory.resolve(name + PipeLayout.REQUEST_SUFFIX);
+        Path replyPath = directory.resolve(name + PipeLayout.REPLY_SUFFIX);
+        Runnable cleaner = () -> List.of(requestPath, replyPath).forEach(PipeListener::deleteEntry);
+        FileDescriptor input = null;
+        try {
+            input = new FileDescriptor(NamedPipes.createPipe(requestPath, false));
+            FileDescriptor output = new FileDescriptor(NamedPipes.createPipe(replyPath, true));
+            if (acceptor.getConnectionCount() < MAX_LARGE_PIPE_CONNECTIONS) {
+                NamedPipes.requestCapacity(input.intValue(), LARGE_PIPE_BYTES);
+                NamedPipes.requestCapacity(output.intValue(), LARGE_PIPE_BYTES);
+            }
+            acceptor.acceptConnection(
+                    new ClientStream.Endpoint(input, output),
+                    ClientIdentity.identifyProcess(owner.userId(), owner.processId()),
+                    cleaner);
+        } catch (IOException e) {
+            cleaner.run();
+            if (input != null) {
+                input.close();
+            }
+            throw e;
+        } finally {
+            deleteEntry(claim);
+        }
+    }
+
+    private void forEachEntry(Consumer<Path> action) throws IOException {
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+            entries.forEach(action);
+        } catch (DirectoryIteratorException e) {
+            throw new IOException("Cannot list " + directory, e);
+        }
+    }
+
+    private static void deleteEntry(Path entry) {
+        try {
+            Files.deleteIfExists(entry);
+        } catch (IOException e) {
+            LOGGER.debug("Cannot remove {}", entry, e);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.spongepool.node.local;
+
+import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.MessageType;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's shared memory, by the indexes that its client has chosen. Use it only on its event loop. */
+final class SegmentTable {
+    private final SegmentDirectory directory;
+    private final MemoryBudget.Account account;
+    private final Map<Integer, SharedSegment> segments = new HashMap<>();
+
+    SegmentTable(SegmentDirectory directory) {
+        this.directory = directory;
+        this.account = directory.openAccount();
+    }
+
+    /** Returns the path of the new segment. */
+    Path createSegment(FrameHeader request) throws IOException {
+        int index = request.getSegmentIndex();
+        if (segments.containsKey(index)) {
+            throw new ProtocolException("The connection already has segment " + index);
+        }
+        SharedSegment segment = directory.createSegment(account, request.hasFlag(FrameHeader.WRITABLE));
+        segments.put(index, segment);
+        return segment.getPath();
+    }
+
+    /** Returns the segment of an append or a read, or null if its bytes are on the stream. */
+    @Nullable
+    SharedSegment selectSegment(FrameHeader request) throws ProtocolException {
+        if (!request.hasFlag(FrameHeader.SHARED)) {
+            return null;
+        }
+        SharedSegment segment = segments.get(request.getSegmentIndex());
+        if (segment == null || segment.isForAppends() != (request.type() == MessageType.APPEND)) {
+            throw new ProtocolException(request.type() + " refers to segment " + request.getSegmentIndex()
+                    + ", but the connection has none for that direction");
+        }
+        segment.unlinkFile();
+        return segment;
+    }
+
+    void releaseSegment(FrameHeader request) {
+        SharedSegment segment = segments.remove(request.getSegmentIndex());
+        if (segment != null) {
+            segment.close();
+        }
+    }
+
+    void close() {
+        segments.values().forEach(SharedSegment::close);
+        segments.clear();
+    }
+}

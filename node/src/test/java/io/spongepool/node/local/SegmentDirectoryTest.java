@@ -1,0 +1,54 @@
+package io.spongepool.node.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.spongepool.core.api.Payload;
+import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.os.TestMount;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentDirectoryTest {
+    private static final int MIB = 1 << 20;
+
+    @Test
+    void leavesMostOfTmpfsToStagingAndMetadataLog(@TempDir Path mountPoint) throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(mountPoint, 32 * MIB)) {
+            SegmentDirectory directory = new SegmentDirectory(mount.getPath(), 1024 * MIB, 16 * MIB);
+            List<SharedSegment> segments = new ArrayList<>();
+            for (int index = 0; index < 8; index++) {
+                segments.add(directory.createSegment(directory.openAccount(), index % 2 == 0));
+            }
+            assertThatThrownBy(() -> directory.createSegment(directory.openAccount(), true))
+                    .hasMessageContaining("client-buffer.size");
+            assertThat(mount.getUsedBytes()).isEqualTo(8 * MIB);
+            segments.forEach(SharedSegment::close);
+            assertThat(mount.getUsedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void recoversFromFullTmpfsAndRemovedDirectory(@TempDir Path mountPoint) throws IOException {
+        List<Payload> parts = List.of(new BufferPayload(Unpooled.wrappedBuffer(new byte[] {7})));
+        try (TestMount mount = TestMount.mountTmpfs(mountPoint, 8 * MIB)) {
+            SegmentDirectory directory = new SegmentDirectory(mount.getPath(), MIB, MIB);
+            MemoryBudget.Account account = directory.openAccount();
+            Path filler = mount.fillFreeSpace();
+            assertThatThrownBy(() -> directory.createSegment(account, false)).hasMessageContaining("nearly full");
+            Files.delete(filler);
+            Files.delete(directory.getPath());
+            try (SharedSegment segment = directory.createSegment(account, false)) {
+                segment.copyParts(parts, MIB + 5);
+                assertThat(Files.readAllBytes(segment.getPath())[5]).isEqualTo((byte) 7);
+            }
+            assertThat(directory.getPath()).isEmptyDirectory();
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.spongepool.protocol;
+
+import java.nio.file.Path;
+
+/** The files through which a client connects over named pipes. docs/client-protocol.md has the handshake. */
+public final class PipeLayout {
+    /** The pipe to which a client writes a byte after it has locked its claim file. */
+    public static final String LISTEN_PIPE = "listen";
+
+    public static final String CLAIM_SUFFIX = ".claim";
+    public static final String REQUEST_SUFFIX = ".request";
+    public static final String REPLY_SUFFIX = ".reply";
+
+    /** The one byte of its claim file that a client locks. No other program's lock is mistaken for it. */
+    public static final long LOCK_OFFSET = 0x53504743;
+
+    private PipeLayout() {}
+
+    public static Path getDirectory(Path socket) {
+        return socket.resolveSibling(socket.getFileName() + ".pipes");
+    }
+}
