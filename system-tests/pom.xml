@@ -39,6 +39,30 @@
       <scope>test</scope>
       <type>test-jar</type>
     </dependency>
+    <!-- These only order the build: a test runs them through bin/spongepool. -->
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-bench</artifactId>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-report</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>

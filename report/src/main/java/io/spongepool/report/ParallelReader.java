@@ -3,8 +3,8 @@ package io.spongepool.report;
 import io.spongepool.node.config.Units;
 import io.spongepool.report.log.JobLog;
 import java.io.PrintWriter;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 record ParallelReader(int threadCount, PrintWriter progressOutput) {
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
 
-    void readLogs(List<JobLog> logs, String description, Consumer<JobLog> reader) throws InterruptedException {
+    void readLogs(Collection<JobLog> logs, String description, Consumer<JobLog> reader) throws InterruptedException {
         long totalBytes = logs.stream().mapToLong(JobLog::sizeBytes).sum();
         AtomicInteger finishedCount = new AtomicInteger();
         AtomicLong finishedBytes = new AtomicLong();

@@ -8,8 +8,10 @@ import io.spongepool.report.log.Warning;
 import io.spongepool.report.output.HtmlFormat;
 import io.spongepool.report.output.JsonFormat;
 import io.spongepool.report.output.TextFormat;
+import io.spongepool.report.scenario.ScenarioBuilder;
 import io.spongepool.report.summary.Report;
 import io.spongepool.report.summary.ReportBuilder;
+import io.spongepool.report.summary.Timeline;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +23,8 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -48,6 +52,19 @@ public final class ReportMain implements Callable<Integer> {
     @Option(names = "--html", paramLabel = "FILE", description = "Also write a page with charts.")
     @Nullable
     Path htmlFile;
+
+    @Option(
+            names = "--scenario",
+            paramLabel = "FILE",
+            description = "Also write the worst hour for 'spongepool bench'.")
+    @Nullable
+    Path scenarioFile;
+
+    @Option(
+            names = "--scenario-tasks",
+            paramLabel = "N",
+            description = "Tasks that the scenario replays individually, each in a JVM (default: ${DEFAULT-VALUE}).")
+    int scenarioTaskLimit = 48;
 
     @Option(
             names = "--since",
@@ -145,13 +162,32 @@ public final class ReportMain implements Callable<Integer> {
         if (htmlFile != null) {
             writeFile(htmlFile, HtmlFormat.formatReport(report, zone));
         }
+        if (scenarioFile != null) {
+            writeFile(scenarioFile, createScenario(report, builder, reader));
+        }
         return report.warnings().stream().anyMatch(warning -> warning.kind() == Warning.Kind.ERROR) ? 1 : 0;
     }
 
-    private void checkArguments() {
-        if (rowLimit < 1 || threadCount < 1) {
-            throw new IllegalArgumentException((rowLimit < 1 ? "--top" : "--threads") + " must be at least 1");
+    /** Reads the worst hour's logs again, since the first pass does not retain their tasks. */
+    private String createScenario(Report report, ReportBuilder builder, ParallelReader reader)
+            throws InterruptedException {
+        Timeline.Summary timeline = report.timeline();
+        if (timeline == null) {
+            throw new IllegalArgumentException("cannot write --scenario, because no task spilled");
         }
+        ScenarioBuilder scenario = new ScenarioBuilder(timeline.worstHour(), scenarioTaskLimit);
+        Map<JobLog, String> jobIds = builder.findJobIds(timeline.worstHour());
+        reader.readLogs(jobIds.keySet(), "logs of the worst hour", log -> {
+            String jobId = Objects.requireNonNull(jobIds.get(log));
+            LogReader.readLog(log, task -> scenario.addTask(jobId, task));
+        });
+        return scenario.formatScenario();
+    }
+
+    private void checkArguments() {
+        checkPositive("--top", rowLimit);
+        checkPositive("--threads", threadCount);
+        checkPositive("--scenario-tasks", scenarioTaskLimit);
         for (Path root : roots) {
             if (Files.notExists(root)) {
                 throw new IllegalArgumentException(root + ": no such file or directory"
@@ -161,6 +197,13 @@ public final class ReportMain implements Callable<Integer> {
             }
         }
         checkOutputFile("--html", htmlFile);
+        checkOutputFile("--scenario", scenarioFile);
+    }
+
+    private static void checkPositive(String option, int value) {
+        if (value < 1) {
+            throw new IllegalArgumentException(option + " must be at least 1, but is " + value);
+        }
     }
 
     private static void checkOutputFile(String option, @Nullable Path file) {

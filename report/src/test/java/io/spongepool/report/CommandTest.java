@@ -36,9 +36,9 @@ class CommandTest {
 
         assertThat(run.output().replaceAll(" +", " "))
                 .contains("Spilled: ~370.7 MiB, by 3 of 3 jobs and 14 of 21 task attempts")
-                .contains("plain-stock root finished 22.5 s ~135.2 MiB 6 of 7 ~69.1 MiB 2.3x 1.3x")
-                .contains("plain-spongepool root finished 14.8 s 135 MiB 6 of 7 69 MiB 2.3x 1.3x")
-                .contains("spark3-plain root finished 15.9 s 100.5 MiB 2 of 7 50.3 MiB 3.1x 4.1x")
+                .contains("plain-stock root finished 22.5 s ~135.2 MiB 6 of 7 ~69.1 MiB 6.2x 1.5x")
+                .contains("plain-spongepool root finished 14.8 s 135 MiB 6 of 7 69 MiB 6.2x 1.6x")
+                .contains("spark3-plain root finished 15.9 s 100.5 MiB 2 of 7 50.3 MiB 10.2x")
                 .contains("plain-spongepool 78.4 MiB 56.5 MiB 0 B 0 B 1.0 s 0")
                 .contains("~ marks an estimate");
     }
@@ -121,6 +121,27 @@ class CommandTest {
         assertThat(run.exitCode()).isEqualTo(2);
         assertThat(run.errorOutput()).contains(expectedMessage).doesNotContain("\tat ");
         assertThat(run.output()).isEmpty();
+    }
+
+    @Test
+    void keepsHostNameInsideScenarioComment() throws IOException {
+        Path log = Files.writeString(
+                directory.resolve("log"),
+                Files.readString(SPARK_PLAIN).replace("localhost", "host\\njob.command = id\\\\"));
+        Path scenario = directory.resolve("scenario");
+        runReport("--scenario", scenario, log);
+
+        assertThat(Files.readAllLines(scenario))
+                .containsSequence("# host?job.command ? id?", "nodes.worker-01.count = 1");
+    }
+
+    @Test
+    void refusesScenarioWithoutSpills() throws IOException {
+        Path scenario = directory.resolve("scenario");
+
+        assertThat(runReport("--scenario", scenario, findJobHistory("map-only")).errorOutput())
+                .contains("because no task spilled");
+        assertThat(scenario).doesNotExist();
     }
 
     @Test

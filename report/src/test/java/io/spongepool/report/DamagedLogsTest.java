@@ -104,6 +104,23 @@ class DamagedLogsTest {
     }
 
     @Test
+    void detectsCorruptNewlineBeforeTaskEvent() throws IOException {
+        String content = Files.readString(SPARK_PLAIN).replaceFirst("\n(\\{\"Event\":\"SparkListenerTaskEnd)", "\0$1");
+        Path copy = Files.writeString(directory.resolve("copy"), content);
+
+        assertThat(runReport(copy).errorOutput()).contains(copy + " has an invalid event in line ");
+    }
+
+    @Test
+    void rejectsTimestampInSeconds() throws IOException {
+        String content = Files.readString(SPARK_PLAIN).replaceAll("(\"Launch Time\":\\d{10})\\d{3}", "$1");
+
+        assertThat(runReport(Files.writeString(directory.resolve("copy"), content))
+                        .errorOutput())
+                .contains("is not in milliseconds");
+    }
+
+    @Test
     void rejectsImpossibleValues() throws IOException {
         String content = Files.readString(SPARK_PLAIN);
         Path copy = Files.writeString(

@@ -98,7 +98,7 @@ class EngineLogsTest {
 
         // This reducer of four has the frequent word, 60% of the input, and a quarter of the other 40%.
         assertThat(reducer.required("id").asText()).endsWith("r_000002_0");
-        assertThat(reducer.required("data_skew").asDouble()).isCloseTo(0.7 * 4, withinPercentage(1));
+        assertThat(reducer.required("data_skew").asDouble()).isCloseTo(0.7 / 0.1, withinPercentage(1));
     }
 
     @ParameterizedTest
@@ -125,10 +125,28 @@ class EngineLogsTest {
         assertThat(run.getTotal("task_count")).isEqualTo(taskCount);
         assertThat(run.getOnlyJob().required("status").asText()).isEqualTo(status);
         // The task has 465,858 of 600,000 rows, in a stage of four.
-        assertThat(run.getOnlyJob().required("data_skew").asDouble()).isCloseTo(3.1, withinPercentage(1));
+        assertThat(run.getOnlyJob().required("data_skew").asDouble())
+                .isCloseTo(465_858 / (134_142 / 3.0), withinPercentage(3));
         assertThat(run.getRows("warnings"))
                 .extracting(warning -> warning.required("kind").asText())
                 .isEqualTo(status.equals("finished") ? List.of() : List.of("incomplete"));
+    }
+
+    @Test
+    void limitsSkewOfTaskWithAllInput() throws IOException {
+        String content = Files.readString(SPARK_PLAIN).replaceAll("(\"Local Bytes Read\":)\\d{1,7},", "$10,");
+        Path log = Files.writeString(directory.resolve("log"), content);
+
+        assertThat(runReport("--json", log).getOnlyJob().required("data_skew").asDouble())
+                .isEqualTo(1000);
+    }
+
+    @Test
+    void skipsDeeplyNestedQueryPlan() throws IOException {
+        String event = "{\"Event\":\"Other\",\"plan\":" + "{\"children\":[".repeat(5000) + "]}".repeat(5000) + "}\n";
+        Path log = Files.writeString(directory.resolve("log"), event + Files.readString(SPARK_PLAIN));
+
+        assertThat(runReport(log)).isEqualTo(runReport(SPARK_PLAIN));
     }
 
     @Test

@@ -202,7 +202,7 @@ final class NightGenerator {
             writeEvent(
                     encoder,
                     prefix + "FINISHED",
-                    Map.of("attemptId", id, "hostname", task.host, "finishTime", task.endMillis));
+                    Map.of("attemptId", id, "taskid", id, "hostname", task.host, "finishTime", task.endMillis));
             writeEvent(encoder, "TASK_FINISHED", Map.of("counters", counters));
         }
         writeEvent(encoder, "JOB_FINISHED", Map.of("finishTime", job.getEndMillis()));

@@ -7,11 +7,19 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.spongepool.report.NightGenerator.PlannedTask;
 import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,6 +120,70 @@ class NightTest {
                 .allSatisfy(
                         job -> assertThat(Instant.parse(job.required("start").asText()))
                                 .isAfterOrEqualTo("2026-03-15T01:00:00Z"));
+    }
+
+    @Test
+    void writesWorstHourOfSampledWorkersAsScenario(@TempDir Path outputDirectory) throws IOException {
+        Path file = outputDirectory.resolve("scenario.properties");
+        runReport("--scenario", file, "--scenario-tasks=5", logDirectory);
+        String text = Files.readString(file);
+        Properties scenario = new Properties();
+        scenario.load(new StringReader(text));
+        long startMillis = Instant.parse(
+                        run.parseJson().at("/timeline/worst_hour/start").asText())
+                .toEpochMilli();
+        long endMillis = startMillis + 3_600_000;
+        Map<String, List<PlannedTask>> tasksByHost = tasks.stream()
+                .filter(task -> task.spillBytes() > 0
+                        && (task.startMillis() + task.endMillis()) / 2 >= startMillis
+                        && (task.startMillis() + task.endMillis()) / 2 <= endMillis)
+                .collect(Collectors.groupingBy(PlannedTask::host));
+
+        assertThat(scenario.stringPropertyNames())
+                .filteredOn(key -> key.endsWith(".count"))
+                .hasSize(16);
+        assertThat(scenario.stringPropertyNames())
+                .filteredOn(key -> key.matches(".*-task-\\d+\\.size"))
+                .hasSize(5);
+        List<MatchResult> workers = Pattern.compile("# (\\S+)\nnodes\\.(worker-\\d+)")
+                .matcher(text)
+                .results()
+                .toList();
+        assertThat(workers)
+                .hasSize(16)
+                .allSatisfy(worker -> assertThat(100 * sumReplayedBytes(scenario, worker.group(2)))
+                        .isCloseTo(
+                                sumBytes(tasksByHost.getOrDefault(worker.group(1), List.of())),
+                                withinPercentage(0.01)));
+        List<PlannedTask> busiestTasks =
+                Collections.max(tasksByHost.values(), Comparator.comparingLong(NightTest::sumBytes));
+        PlannedTask largest = Collections.max(busiestTasks, Comparator.comparingLong(PlannedTask::spillBytes));
+        assertThat(getNumber(scenario, "tasks.worker-01-task-1.size")).isEqualTo(largest.spillBytes() / 100);
+        assertThat(computeRunMillis(scenario, "tasks.worker-01-task-1"))
+                .isCloseTo((largest.endMillis() - largest.startMillis()) / 10.0, withinPercentage(0.01));
+    }
+
+    /** Repeats a task as the benchmark does, assuming that it is never blocked. */
+    private static long sumReplayedBytes(Properties scenario, String group) {
+        return scenario.stringPropertyNames().stream()
+                .filter(key ->
+                        key.endsWith(".nodes") && scenario.getProperty(key).equals(group))
+                .map(key -> key.substring(0, key.lastIndexOf('.')))
+                .mapToLong(task -> getNumber(scenario, task + ".size")
+                        * (1 + (long) (getNumber(scenario, task + ".repeat-for") / computeRunMillis(scenario, task))))
+                .sum();
+    }
+
+    private static double computeRunMillis(Properties scenario, String task) {
+        return 2000.0 * getNumber(scenario, task + ".size") / getNumber(scenario, task + ".compute-rate");
+    }
+
+    private static long getNumber(Properties scenario, String key) {
+        return Long.parseLong(scenario.getProperty(key, "0").replaceAll("\\D", ""));
+    }
+
+    private static long sumBytes(List<PlannedTask> plannedTasks) {
+        return plannedTasks.stream().mapToLong(PlannedTask::spillBytes).sum();
     }
 
     private static int getSecondIndex(JsonNode interval, String field) {

@@ -21,6 +21,7 @@ import org.apache.avro.io.JsonDecoder;
  * the file's own schema, so it needs no class of the Hadoop version that wrote the file.
  */
 final class JobHistoryParser extends EventParser {
+    private static final int MAX_EVENT_BYTES = 64 << 20;
     private static final int MAX_SCHEMA_BYTES = 1 << 20;
 
     /** All files of one Hadoop version have the same schema. */
@@ -28,7 +29,7 @@ final class JobHistoryParser extends EventParser {
 
     static {
         // Avro allocates by the lengths in the file, and would accept a corrupt one of up to 2 GiB.
-        System.setProperty(SystemLimitException.MAX_STRING_LENGTH_PROPERTY, String.valueOf(64 << 20));
+        System.setProperty(SystemLimitException.MAX_STRING_LENGTH_PROPERTY, String.valueOf(MAX_EVENT_BYTES));
         System.setProperty(SystemLimitException.MAX_COLLECTION_LENGTH_PROPERTY, String.valueOf(1 << 20));
     }
 
@@ -74,7 +75,7 @@ final class JobHistoryParser extends EventParser {
     private void parseJsonEvents(LineInput input, GenericDatumReader<GenericRecord> reader) throws IOException {
         JsonDecoder decoder = DecoderFactory.get().jsonDecoder(reader.getSchema(), "");
         parseLines(input, line -> {
-            String text = new String(line.readAllBytes(), UTF_8);
+            String text = new String(line.readNBytes(MAX_EVENT_BYTES), UTF_8);
             if (!text.isBlank()) {
                 handleEvent(reader.read(null, decoder.configure(text)));
             }
@@ -136,6 +137,7 @@ final class JobHistoryParser extends EventParser {
         recordTask(new Task(
                 attemptId,
                 taskType,
+                getText(event, "taskid"),
                 getText(event, "hostname"),
                 startMillis,
                 (Long) event.get("finishTime"),

@@ -1,8 +1,10 @@
 package io.spongepool.report.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -16,8 +18,16 @@ import org.jspecify.annotations.Nullable;
 /** Parses a Spark event log: one JSON object per line, whose first field is the event type. */
 final class SparkEventParser extends EventParser {
     private static final String COUNTER_PREFIX = "spongepool.";
-    private static final ObjectMapper JSON =
-            new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    /** A query plan nests two levels for each operator, and can exceed Jackson's default limit. */
+    private static final int MAX_NESTING_DEPTH = 100_000;
+
+    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_NESTING_DEPTH)
+                            .build())
+                    .build())
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     record ApplicationStart(
             @JsonProperty(value = "App ID", required = true) String id,
@@ -52,6 +62,7 @@ final class SparkEventParser extends EventParser {
             @JsonProperty(value = "Task ID", required = true)
             long id,
 
+            @JsonProperty("Index") int index,
             @JsonProperty(value = "Host", required = true) String host,
             @JsonProperty("Launch Time") long startMillis,
 
@@ -84,32 +95,45 @@ final class SparkEventParser extends EventParser {
 
     @Override
     void parseFile(LineInput input) throws IOException {
-        parseLines(input, this::parseEvent);
+        parseLines(input, this::parseLine);
     }
 
-    private void parseEvent(LineInput input) throws IOException {
+    /** Checks the syntax of irrelevant events too, because corruption of a newline joins two events. */
+    private void parseLine(LineInput input) throws IOException {
         try (JsonParser parser = JSON.createParser(input)) {
-            if (parser.nextToken() == null) {
-                return;
+            while (parser.nextToken() != null) {
+                parseEvent(parser);
             }
-            if (!"Event".equals(parser.nextFieldName()) || parser.nextToken() != JsonToken.VALUE_STRING) {
-                throw new IOException("expected an object whose first field is \"Event\"");
+        }
+    }
+
+    private void parseEvent(JsonParser parser) throws IOException {
+        if (!"Event".equals(parser.nextFieldName()) || parser.nextToken() != JsonToken.VALUE_STRING) {
+            throw new IOException("expected an object whose first field is \"Event\"");
+        }
+        String type = parser.getText();
+        parser.nextToken();
+        switch (type) {
+            case "SparkListenerTaskEnd" -> handleTaskEnd(JSON.readValue(parser, TaskEnd.class));
+            case "SparkListenerApplicationStart" -> {
+                ApplicationStart event = JSON.readValue(parser, ApplicationStart.class);
+                String id = event.attemptId == null ? event.id : event.id + "_" + event.attemptId;
+                recordStart(
+                        Job.Engine.SPARK,
+                        String.valueOf(id),
+                        String.valueOf(event.name),
+                        String.valueOf(event.user),
+                        event.millis);
             }
-            String type = parser.getText();
-            parser.nextToken();
-            switch (type) {
-                case "SparkListenerTaskEnd" -> handleTaskEnd(JSON.readValue(parser, TaskEnd.class));
-                case "SparkListenerApplicationStart" -> {
-                    ApplicationStart event = JSON.readValue(parser, ApplicationStart.class);
-                    String id = event.attemptId == null ? event.id : event.id + "_" + event.attemptId;
-                    recordStart(
-                            Job.Engine.SPARK, id, String.valueOf(event.name), String.valueOf(event.user), event.millis);
+            case "SparkListenerApplicationEnd" -> {
+                ApplicationEnd event = JSON.readValue(parser, ApplicationEnd.class);
+                recordEnd(event.exitCode == 0 ? Job.Status.FINISHED : Job.Status.FAILED, event.millis);
+            }
+            default -> {
+                for (; parser.hasToken(JsonToken.FIELD_NAME); parser.nextToken()) {
+                    parser.nextToken();
+                    parser.skipChildren();
                 }
-                case "SparkListenerApplicationEnd" -> {
-                    ApplicationEnd event = JSON.readValue(parser, ApplicationEnd.class);
-                    recordEnd(event.exitCode == 0 ? Job.Status.FINISHED : Job.Status.FAILED, event.millis);
-                }
-                default -> {}
             }
         }
     }
@@ -136,6 +160,7 @@ final class SparkEventParser extends EventParser {
         recordTask(new Task(
                 "stage " + event.stageId + " TID " + event.info.id,
                 String.valueOf(event.stageId),
+                event.stageId + "." + event.info.index,
                 String.valueOf(event.info.host),
                 event.info.startMillis,
                 event.info.endMillis,

@@ -59,7 +59,7 @@ public final class TextFormat {
             addTimeline(timeline);
             sections.add("""
                     ~ marks an estimate: MapReduce does not count bytes spilled to local disk, and no log says when a task spilled.
-                    Skew is a task's input size or run time over the mean of its stage. A job shows that of its largest task.""");
+                    Skew is a task's input size or run time over the mean of its stage's other tasks. A job shows that of its largest task.""");
         }
         return String.join("\n\n", sections);
     }
@@ -70,7 +70,7 @@ public final class TextFormat {
                 + formatSize(timeline.worstHour().spilledBytes(), true)
                 + String.format(
                         Locale.ROOT,
-                        "\nPeak: %,d spilling tasks at once; %s spilled by the tasks running at once",
+                        "\nPeak: %,d spilling tasks at once; running tasks need at most %s",
                         timeline.whole().peakTasks(),
                         formatSize(timeline.whole().peakBytes(), true));
     }
@@ -206,7 +206,7 @@ public final class TextFormat {
         if (millis < 60_000) {
             return String.format(Locale.ROOT, "%.1f s", millis / 1e3);
         }
-        return millis < 3_600_000
+        return millis < 10_800_000
                 ? String.format(Locale.ROOT, "%.1f min", millis / 60e3)
                 : String.format(Locale.ROOT, "%.1f h", millis / 3600e3);
     }

@@ -11,15 +11,24 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates the tasks of one job, and retains only those that spilled most. */
 final class JobSummary {
+    /** Also the skew of a task that has all of its stage's input. */
+    private static final double MAX_SKEW = 1000;
+
     /** Sums over a stage's successful attempts. */
-    private static final class Stage {
-        long taskCount;
-        long inputBytes;
-        long durationMillis;
+    private record Stage(long taskCount, long inputBytes, long durationMillis) {
+        static final Stage EMPTY = new Stage(0, 0, 0);
+
+        Stage plus(Task task, int sign) {
+            return new Stage(
+                    taskCount + sign,
+                    inputBytes + sign * task.inputBytes(),
+                    durationMillis + sign * task.getDurationMillis());
+        }
     }
 
     private final Map<String, Stage> stages = new HashMap<>();
@@ -40,10 +49,8 @@ final class JobSummary {
         taskCount++;
         spill = spill.plus(task.spill());
         if (task.succeeded()) {
-            Stage stage = stages.computeIfAbsent(task.stage(), name -> new Stage());
-            stage.taskCount++;
-            stage.inputBytes += task.inputBytes();
-            stage.durationMillis += task.getDurationMillis();
+            stages.put(
+                    task.stage(), stages.getOrDefault(task.stage(), Stage.EMPTY).plus(task, 1));
         }
         if (task.spill().spilledBytes() > 0) {
             spillingTaskCount++;
@@ -57,8 +64,13 @@ final class JobSummary {
     }
 
     List<TaskRow> createTaskRows(Job job) {
-        return largestTasks.toSortedList().stream()
-                .map(task -> createTaskRow(job, task))
+        List<Task> tasks = largestTasks.toSortedList();
+        Map<String, Task> successfulAttempts = tasks.stream()
+                .filter(Task::succeeded)
+                .collect(Collectors.toMap(Task::partition, task -> task, (first, second) -> first));
+        return tasks.stream()
+                .map(task ->
+                        createTaskRow(job, task, task.succeeded() ? task : successfulAttempts.get(task.partition())))
                 .toList();
     }
 
@@ -78,8 +90,10 @@ final class JobSummary {
                 log.getLastFile().toString());
     }
 
-    private TaskRow createTaskRow(Job job, Task task) {
-        Stage stage = stages.getOrDefault(task.stage(), new Stage());
+    /** The stage's mean excludes {@code successfulAttempt} of {@code task}, which would dominate it in a small stage. */
+    private TaskRow createTaskRow(Job job, Task task, @Nullable Task successfulAttempt) {
+        Stage stage = stages.getOrDefault(task.stage(), Stage.EMPTY);
+        Stage others = successfulAttempt == null ? stage : stage.plus(successfulAttempt, -1);
         return new TaskRow(
                 task.id(),
                 job.id(),
@@ -89,11 +103,13 @@ final class JobSummary {
                 Instant.ofEpochMilli(task.startMillis()),
                 task.getDurationMillis(),
                 task.spill(),
-                computeSkew(task.inputBytes(), stage.inputBytes, stage.taskCount),
-                computeSkew(task.getDurationMillis(), stage.durationMillis, stage.taskCount));
+                computeSkew(task.inputBytes(), others.inputBytes, others.taskCount),
+                computeSkew(task.getDurationMillis(), others.durationMillis, others.taskCount));
     }
 
-    private static @Nullable Double computeSkew(long value, long sum, long count) {
-        return sum == 0 ? null : Math.round(100.0 * value * count / sum) / 100.0;
+    private static @Nullable Double computeSkew(long value, long otherSum, long otherCount) {
+        return otherCount == 0 || (value == 0 && otherSum == 0)
+                ? null
+                : Math.round(100 * Math.min(MAX_SKEW, (double) value * otherCount / otherSum)) / 100.0;
     }
 }

@@ -41,7 +41,7 @@ public record Report(
             @Nullable Double timeSkew,
             String file) {}
 
-    /** A skew is the task's input size or duration over the mean of its stage, or null if that mean is 0. */
+    /** A skew is the task's input size or duration over the mean of its stage's other tasks; null if unknown. */
     public record TaskRow(
             String id,
             String jobId,

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Combines logs into a report, in which each job counts once. Thread-safe. */
 public final class ReportBuilder {
@@ -97,6 +98,15 @@ public final class ReportBuilder {
                 warnings.stream()
                         .sorted(Comparator.comparing(Warning::kind).thenComparing(Warning::file))
                         .toList());
+    }
+
+    /** Returns the job ids by log of the counted jobs that ran during {@code interval}. Call {@link #build} first. */
+    public synchronized Map<JobLog, String> findJobIds(Timeline.Interval interval) {
+        return jobsById.values().stream()
+                .filter(entry -> !entry.row.job().end().isBefore(interval.start())
+                        && entry.row.job().start().isBefore(interval.end()))
+                .collect(Collectors.toMap(
+                        CountedJob::log, entry -> entry.row.job().id()));
     }
 
     private void addWarnings(List<Warning> logWarnings, String consequence) {

@@ -33,7 +33,7 @@ function formatSize(bytes, estimated) {
 }
 
 function formatDuration(millis) {
-  const [divisor, unit] = millis < 60e3 ? [1e3, 's'] : millis < 3600e3 ? [60e3, 'min'] : [3600e3, 'h'];
+  const [divisor, unit] = millis < 60e3 ? [1e3, 's'] : millis < 3 * 3600e3 ? [60e3, 'min'] : [3600e3, 'h'];
   return `${(millis / divisor).toFixed(1)} ${unit}`;
 }
 
@@ -59,8 +59,8 @@ function renderTotals() {
       `${formatTime(whole.start)} to ${formatTime(whole.end)} (${timeFormat.resolvedOptions().timeZone})`;
     addTotal('Worst hour', formatSize(worstHour.spilled_bytes, true), `from ${formatTime(worstHour.start)}`);
     addTotal('Peak of spilling tasks', formatCount(whole.peak_tasks),
-      `${formatCount(totals.spilling_task_count)} of ${formatCount(totals.task_count)} attempts spilled`);
-    addTotal('Peak of spilled bytes', formatSize(whole.peak_bytes, true), 'by the tasks running at once');
+      `at once, of ${formatCount(totals.spilling_task_count)} in all`);
+    addTotal('Peak of space needed', formatSize(whole.peak_bytes, true), 'at most, by running tasks');
   }
   if (totals.spongepool) {
     addTotal('To Spongepool', formatSize(totals.spongepool.spilled_bytes),
@@ -97,6 +97,7 @@ function renderChart(container, height, series, base, formatValue) {
     y: upperY, height: lowerY - upperY, 'shape-rendering': 'crispEdges'});
   const svg = createSvg('svg', {width, height, role: 'img', 'aria-label': `The maximum is ${formatValue(maximum)}`});
   if (getSeconds(worstHour) < getSeconds(whole)) {
+    getElement('worst-hour-legend').hidden = false;
     svg.append(createBand('worst-hour', worstHour, top, bottom));
   }
   for (let value = 0; value <= axisMaximum; value += step) {
@@ -156,6 +157,7 @@ function renderCharts() {
     ['local-files', bucket => Math.max(0, bucket.spilled_bytes - bucket.spongepool_bytes) / getSeconds(bucket)],
   ], 1024, rate => `${formatSize(Math.round(rate))}/s`);
   renderChart(getElement('task-chart'), 130, [['task-count', bucket => bucket.peak_tasks]], 1000, formatCount);
+  renderChart(getElement('size-chart'), 130, [['task-bytes', bucket => bucket.peak_bytes]], 1024, formatSize);
 }
 
 /** A column has a heading, a function for the value to sort by, and one for the cell's content. */
