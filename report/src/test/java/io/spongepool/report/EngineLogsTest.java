@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -64,8 +65,32 @@ class EngineLogsTest {
     void estimatesSpillsOfTasksThatFellBack() throws IOException {
         JsonNode job = runReport("--json", findJobHistory("fallback")).getOnlyJob();
 
-        assertThat(job.required("estimated_bytes").asLong()).isCloseTo(141_516_956L, withinPercentage(1));
+        assertThat(job.required("estimated_bytes").asLong()).isCloseTo(141_516_956L, withinPercentage(2));
         assertThat(job.at("/spongepool/fallback_tasks").asLong()).isEqualTo(6);
+    }
+
+    @Test
+    void addsLocalBytesOfTasksThatFellBackPartWay() throws IOException {
+        String content = Pattern.compile("(\"FILE_BYTES_WRITTEN\"[^}]*:)(\\d+)}")
+                .matcher(Files.readString(findJobHistory("compressed-spongepool")))
+                .replaceAll(match -> "$1" + (Long.parseLong(match.group(2)) + 100_000_000) + "}")
+                .replace("BLOCKED_MILLIS", "FALLBACK_TASKS");
+        ReportRun run = runReport("--json", Files.writeString(directory.resolve("log"), content));
+
+        assertThat(run.getTotal("estimated_bytes")).isCloseTo(6 * 100_000_000L, withinPercentage(1));
+        assertThat(run.getTotal("spilled_bytes") - run.getTotal("estimated_bytes"))
+                .isEqualTo(31_806_270);
+    }
+
+    @Test
+    void reportsTiersAndBlockedTimeOfSparkJob() throws IOException {
+        ReportRun run = runReport("--json", SPARK.resolve("eventlog_v2_local-1799420756990"));
+
+        // The values are those of the agent's log line for the first attempt. The retry spilled to local disk.
+        assertThat(run.getOnlyJob().required("spongepool").toString()).isEqualTo("""
+                {"spilled_bytes":52705958,"local_memory_bytes":31589062,"remote_memory_bytes":21116896,\
+                "local_disk_bytes":0,"remote_disk_bytes":0,"blocked_millis":192,"fallback_tasks":1}""");
+        assertThat(run.getTotal("spilled_bytes")).isEqualTo(2 * SPARK_SORT_BYTES);
     }
 
     @Test

@@ -57,7 +57,9 @@ final class AttemptCounters {
             return 0;
         }
         // A successful attempt has read each spill once. The minimum excludes job input and output on file:// paths.
-        long estimateBytes = succeeded ? Math.min(writtenBytes, readBytes) : writtenBytes;
+        // Reads of a spill that fell back from Spongepool to a local file are not counted.
+        boolean readsCounted = succeeded && !poolValues.containsKey("FALLBACK_TASKS");
+        long estimateBytes = readsCounted ? Math.min(writtenBytes, readBytes) : writtenBytes;
         return estimateBytes < MIN_ESTIMATE_BYTES ? 0 : estimateBytes;
     }
 
