@@ -1,5 +1,6 @@
 package io.spongepool.cli;
 
+import io.spongepool.core.status.Text;
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
@@ -71,7 +72,7 @@ final class ClusterCommand {
             IntStream.range(0, nodeCount).forEach(index -> builder.commandPrefix(index, List.of("setsid")));
             LocalCluster cluster = builder.start();
             LocalNode firstNode = cluster.getNode(0);
-            System.out.println("Started " + Table.formatCount(nodeCount, "node") + " in " + cluster.getDirectory());
+            System.out.println("Started " + Text.formatCount(nodeCount, "node") + " in " + cluster.getDirectory());
             System.out.println("Socket:   " + firstNode.getSocket());
             if (firstNode.getHttpUri().getPort() > 0) {
                 System.out.println("Web page: " + firstNode.getHttpUri());

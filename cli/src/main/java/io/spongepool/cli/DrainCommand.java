@@ -2,6 +2,7 @@ package io.spongepool.cli;
 
 import io.spongepool.client.AdminClient;
 import io.spongepool.core.status.HolderState;
+import io.spongepool.core.status.Text;
 import io.spongepool.node.admin.StatusReport;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -27,7 +28,7 @@ final class DrainCommand implements Callable<Integer> {
             System.out.println("Drained: the node holds no chunks of other nodes");
             if (node.sessionCount() > 0) {
                 System.out.println(
-                        "It still serves " + Table.formatCount(node.sessionCount(), "session") + " of local tasks");
+                        "It still serves " + Text.formatCount(node.sessionCount(), "session") + " of local tasks");
             }
         }
         return 0;

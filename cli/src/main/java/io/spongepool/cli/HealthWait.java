@@ -1,52 +1,69 @@
 package io.spongepool.cli;
 
 import io.spongepool.client.AdminClient;
+import io.spongepool.core.admin.HealthVerdict;
 import io.spongepool.node.admin.DisplayText;
+import io.spongepool.node.admin.Json;
 import io.spongepool.node.admin.NodeAdminHandler;
-import io.spongepool.node.admin.StatusReport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
-/** Waits until the cluster would survive the stop of another node. */
+/** Polls the node's health check until the cluster would survive the stop of another node. */
 final class HealthWait {
-    private static final Duration TIMEOUT = Duration.ofMinutes(5);
-    private static final long POLL_INTERVAL_MILLIS = 250;
+    private static final long POLL_INTERVAL_MILLIS = 200;
+    private static final long MESSAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int MAX_LISTED_OBSTACLE_COUNT = 3;
 
-    /** Two default report intervals, because the trackers' figures are up to one interval old. */
-    private static final int REQUIRED_HEALTHY_POLL_COUNT = 8;
+    private final NodeConnection connection;
+    private final String view = NodeAdminHandler.HEALTH_VIEW_PREFIX + UUID.randomUUID();
 
-    private HealthWait() {}
+    HealthWait(NodeConnection connection) {
+        this.connection = connection;
+    }
 
-    static void waitUntilHealthy(NodeConnection connection) throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        Optional<String> previousProblem = Optional.empty();
-        int healthyPollCount = 0;
-        while (healthyPollCount < REQUIRED_HEALTHY_POLL_COUNT) {
+    /** Fails after {@code timeout} without progress, since a repair or a verification can take longer than that. */
+    void waitUntilHealthy(Duration timeout) throws IOException, InterruptedException {
+        long progressNanos = System.nanoTime();
+        long messageNanos = progressNanos;
+        long minRemainingWork = Long.MAX_VALUE;
+        String previousMessage = "";
+        for (HealthVerdict verdict = fetchVerdict(); !verdict.obstacles().isEmpty(); verdict = fetchVerdict()) {
+            long nowNanos = System.nanoTime();
+            if (verdict.remainingWork() > 0 && verdict.remainingWork() < minRemainingWork) {
+                minRemainingWork = verdict.remainingWork();
+                progressNanos = nowNanos;
+            }
+            String message = formatObstacles(verdict.obstacles());
+            if (nowNanos - progressNanos > timeout.toNanos()) {
+                throw new IOException("Not healthy after " + timeout.toSeconds() + " s without progress: " + message);
+            }
+            if (nowNanos - messageNanos > MESSAGE_INTERVAL_NANOS && !message.equals(previousMessage)) {
+                System.err.println("Waiting: " + message);
+                previousMessage = message;
+                messageNanos = nowNanos;
+            }
             Thread.sleep(POLL_INTERVAL_MILLIS);
-            Optional<String> problem = findProblem(connection);
-            healthyPollCount = problem.isEmpty() ? healthyPollCount + 1 : 0;
-            if (problem.isPresent() && System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-                throw new IOException("Not healthy after " + TIMEOUT.toSeconds() + " s: " + problem.get());
-            }
-            if (problem.isPresent() && !problem.equals(previousProblem)) {
-                System.err.println("Waiting: " + problem.get());
-            }
-            previousProblem = problem;
         }
     }
 
-    private static Optional<String> findProblem(NodeConnection connection) {
+    private HealthVerdict fetchVerdict() {
         try (AdminClient admin = connection.connect()) {
-            StatusReport.Cluster cluster = StatusReport.fromJson(admin.getStatus(NodeAdminHandler.CLUSTER_VIEW))
-                    .cluster();
-            if (cluster == null) {
-                return Optional.of("no tracker answers");
-            }
-            long count = cluster.degradedStripeCount();
-            return count == 0 ? Optional.empty() : Optional.of(Table.formatCount(count, "degraded stripe"));
+            NodeConnection.requireClusterCommands(admin);
+            return Json.parseJson(admin.getStatus(view), HealthVerdict.class);
         } catch (IOException e) {
-            return Optional.of(DisplayText.describeError(e));
+            return new HealthVerdict(List.of(DisplayText.describeError(e)), 0);
         }
+    }
+
+    private static String formatObstacles(List<String> obstacles) {
+        int omittedCount = obstacles.size() - MAX_LISTED_OBSTACLE_COUNT;
+        return obstacles.stream()
+                .limit(MAX_LISTED_OBSTACLE_COUNT)
+                .map(DisplayText::escapeControlCharacters)
+                .collect(Collectors.joining("; ", "", omittedCount > 0 ? "; and " + omittedCount + " more" : ""));
     }
 }

@@ -20,6 +20,14 @@ final class NodeConnection {
         return AdminClient.open(socket);
     }
 
+    /** Throws {@link IllegalArgumentException} if the package was upgraded and the node has not been restarted. */
+    static void requireClusterCommands(AdminClient admin) throws IOException {
+        if (fetchNodeReport(admin).node().version().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "The node runs an older release than this command; restart it, or use an upgraded node");
+        }
+    }
+
     static StatusReport fetchNodeReport(AdminClient admin) throws IOException {
         return StatusReport.fromJson(admin.getStatus(NodeAdminHandler.NODE_VIEW));
     }

@@ -58,8 +58,4 @@ public final class Table<T> {
                 lines.stream().map(line -> line.toString().stripTrailing()).collect(Collectors.joining("\n"));
         return rows.size() > maxRowCount ? text + "\n(" + (rows.size() - maxRowCount) + " more with --all)" : text;
     }
-
-    static String formatCount(long count, String noun) {
-        return count + " " + noun + (count == 1 ? "" : "s");
-    }
 }

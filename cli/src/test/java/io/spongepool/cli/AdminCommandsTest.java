@@ -3,9 +3,14 @@ package io.spongepool.cli;
 import static io.spongepool.cli.CommandResult.readOutput;
 import static io.spongepool.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchException;
 
+import io.spongepool.client.CapacityExceededException;
 import io.spongepool.client.SpillSession;
 import io.spongepool.client.testing.SeededFile;
+import io.spongepool.node.admin.Json;
+import io.spongepool.node.admin.SessionsReport;
 import io.spongepool.node.admin.StatusReport;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
@@ -14,6 +19,7 @@ import java.io.InputStream;
 import java.net.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,6 +48,8 @@ final class AdminCommandsTest {
                 .memoryBytes(128L << 20)
                 .setting(0, "memory.size", "0")
                 .setting("placement.strict-tier-order", "true")
+                .setting(3, "quota.session-total", "8m")
+                .setting(3, "quota.user-total", "12 MiB")
                 .start();
     }
 
@@ -87,7 +95,66 @@ final class AdminCommandsTest {
                 .toURL()
                 .openConnection(Proxy.NO_PROXY)
                 .getInputStream()) {
-            assertThat(metrics).asString(StandardCharsets.UTF_8).contains("\nspongepool_sessions 1.0\n");
+            assertThat(metrics)
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("\nspongepool_sessions 1.0\n", "\nspongepool_build_info{commit=\"");
+        }
+    }
+
+    @Test
+    void statusAndMetricsShowTheBuild() throws Exception {
+        String build = readOutput("--version").strip().replace("spongepool ", "");
+        assertThat(build).matches("\\d+\\.\\d+\\S* \\(([0-9a-f]{7,}|unknown)\\)");
+        assertThat(readOutput(
+                                "status",
+                                "--wait-healthy",
+                                "--socket",
+                                cluster.getNode(4).getSocket())
+                        .lines())
+                .filteredOn(line -> line.endsWith(build))
+                .hasSize(5);
+    }
+
+    @Test
+    void sessionIsListedAndEndedFromAnotherNode() throws Exception {
+        Path socket = cluster.getNode(4).getSocket();
+        SpillSession runaway = SpillSession.open(cluster.getNode(2).getSocket(), "runaway-" + "x".repeat(500));
+        SeededFile runawayFile = SeededFile.writeFile(runaway, 4, 2);
+        List<String> lines = readOutput("sessions", "--socket", socket).lines().toList();
+        assertThat(lines).endsWith("2 sessions").allMatch(line -> line.length() < 200);
+        assertThat(lines.get(2))
+                .contains("runaway-", "4 MiB", cluster.getNode(2).getHost());
+
+        runCommand("end-session", "12", "--socket", socket).assertFailure("fewer than 8 characters");
+        runCommand("end-session", "0123456789ab", "--socket", socket).assertFailure("0 sessions");
+        assertThat(readOutput("end-session", lines.get(2).split(" ", 2)[0], "--socket", socket))
+                .startsWith("Ended session");
+        assertThatThrownBy(runawayFile::verifyContents).hasMessageContaining("has ended");
+        assertThat(Json.parseJson(readOutput("sessions", "--json", "--socket", socket), SessionsReport.class)
+                        .sessions())
+                .extracting(StatusReport.SessionRow::taskName)
+                .containsExactly(TASK_NAME);
+        var unused = catchException(runaway::close);
+    }
+
+    @Test
+    void totalQuotasRefuseWritesUntilSpaceIsFreed() throws Exception {
+        LocalNode node = cluster.getNode(3);
+        try (SpillSession second = SpillSession.open(node.getSocket(), "second")) {
+            try (SpillSession first = SpillSession.open(node.getSocket(), "first")) {
+                SeededFile withinQuota = SeededFile.writeFile(first, 6, 3);
+                assertThatThrownBy(() -> SeededFile.writeFile(first, 6, 4))
+                        .isInstanceOf(CapacityExceededException.class)
+                        .hasMessageContaining("quota.session-total of 8 MiB");
+                assertThat(node.getMetric("STORED_LOCAL_MEMORY_BYTES")).isBetween(7L << 20, 8L << 20);
+                try (SpillSession third = SpillSession.open(node.getSocket(), "third")) {
+                    assertThatThrownBy(() -> SeededFile.writeFile(third, 7, 5))
+                            .isInstanceOf(CapacityExceededException.class)
+                            .hasMessageContaining("quota.user-total of 12 MiB");
+                }
+                withinQuota.verifyContents();
+            }
+            SeededFile.writeFile(second, 7, 6).verifyContents();
         }
     }
 

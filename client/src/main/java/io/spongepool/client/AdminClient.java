@@ -73,6 +73,24 @@ public final class AdminClient implements Closeable {
         sendCommand(MessageType.RESERVE_MEMORY, WireText.encodeName("containerId", containerId), bytes);
     }
 
+    /**
+     * Ends the session, on any node, whose id starts with {@code idPrefix}, and deletes its files.
+     *
+     * @return a description of the session
+     */
+    public String endSession(String idPrefix) throws IOException {
+        return WireText.decodeText(sendCommand(MessageType.END_SESSION, WireText.encodeName("idPrefix", idPrefix), 0));
+    }
+
+    /**
+     * Has the trackers forget a node that is down. {@code name} is its host, with or without the port.
+     *
+     * @return a description of the result
+     */
+    public String dismissNode(String name) throws IOException {
+        return WireText.decodeText(sendCommand(MessageType.DISMISS_NODE, WireText.encodeName("name", name), 0));
+    }
+
     @Override
     public void close() throws IOException {
         connection.lock.lock();

@@ -1,8 +1,8 @@
 package io.spongepool.core;
 
 import io.spongepool.core.admin.AdminService;
+import io.spongepool.core.admin.ClusterAdministration;
 import io.spongepool.core.admin.NodeStatus;
-import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.core.common.Capacity;
@@ -10,6 +10,7 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.holder.Holder;
 import io.spongepool.core.membership.Membership;
+import io.spongepool.core.membership.SilentMemberTable;
 import io.spongepool.core.membership.Tracker;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
@@ -34,6 +35,7 @@ public final class NodeCore {
     private final Membership membership;
     private final Holder holder;
     private final Owner owner;
+    private final ClusterAdministration cluster;
     private final AdminService adminService = new Administration();
     private final PeerListener peerListener = new Dispatcher();
     private Build build = Build.UNKNOWN;
@@ -46,6 +48,7 @@ public final class NodeCore {
         membership = new Membership(context, requests, this::createSummary);
         holder = new Holder(context, capacity);
         owner = new Owner(context, capacity, requests, membership);
+        cluster = new ClusterAdministration(context, requests, membership);
     }
 
     /** Recovers the state in the metadata log and starts the timers. Call it before any service is used. */
@@ -83,6 +86,10 @@ public final class NodeCore {
         return adminService;
     }
 
+    public SilentMemberTable getSilentMembers() {
+        return tracker.getSilentMembers();
+    }
+
     public PeerListener getPeerListener() {
         return peerListener;
     }
@@ -116,7 +123,7 @@ public final class NodeCore {
                 sessions.stream().map(SessionStatus::storedBytes).reduce(TierBytes.ZERO, TierBytes::plus),
                 owner.getPlacementRates(),
                 sessions.size(),
-                owner.countDegradedStripes(),
+                owner.getRedundancy().getDegradedStripeCount(),
                 sessions.isEmpty() ? "" : sessions.get(0).taskName(),
                 sessions.isEmpty() ? 0 : sessions.get(0).storedBytes().getTotal(),
                 new NodeSummary.Details(
@@ -141,9 +148,26 @@ public final class NodeCore {
             } else if (message instanceof PeerMessage.SampleRequest request) {
                 context.send(sender, tracker.createSample(sender, request, holder.getLoad()));
             } else if (message instanceof PeerMessage.SummaryRequest request) {
+                context.send(sender, tracker.createSummaries(request, holder.getLoad()));
+            } else if (message instanceof PeerMessage.HealthRequest request) {
                 context.send(
                         sender,
-                        new PeerMessage.SummaryReply(request.requestId(), holder.getLoad(), tracker.listSummaries()));
+                        new PeerMessage.HealthReply(
+                                request.requestId(),
+                                holder.getLoad(),
+                                holder.getReclaimer().isStopping(),
+                                owner.getRedundancy().reconcileHolders(request.sequenceMark()),
+                                holder.describeHeldChunks()));
+            } else if (message instanceof PeerMessage.SessionsRequest request) {
+                context.send(
+                        sender,
+                        new PeerMessage.SessionsReply(request.requestId(), holder.getLoad(), owner.listSessions()));
+            } else if (message instanceof PeerMessage.EndSession request) {
+                owner.endSession(request.sessionId(), sender.address());
+                context.send(sender, new PeerMessage.LoadReply(request.requestId(), holder.getLoad()));
+            } else if (message instanceof PeerMessage.Dismiss request) {
+                tracker.getSilentMembers().dismissMember(request.address());
+                context.send(sender, new PeerMessage.LoadReply(request.requestId(), holder.getLoad()));
             } else {
                 holder.onRequest(sender, message);
             }
@@ -201,8 +225,8 @@ public final class NodeCore {
         }
 
         @Override
-        public void listMembers(Callback<List<NodeSummary>> callback) {
-            membership.listSummaries(callback);
+        public ClusterAdministration getCluster() {
+            return cluster;
         }
     }
 }

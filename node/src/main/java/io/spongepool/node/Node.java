@@ -12,8 +12,8 @@ import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.admin.HostStatus;
 import io.spongepool.node.admin.NodeAdminHandler;
+import io.spongepool.node.admin.RosterFile;
 import io.spongepool.node.admin.StatusCollector;
-import io.spongepool.node.admin.StatusSource;
 import io.spongepool.node.buffer.NodeAllocator;
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.NodeConfig;
@@ -51,6 +51,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,6 +115,9 @@ final class Node {
                         new OperatorLog()));
         admin = nodeCore.getAdminService();
         nodeCore.setBuild(BuildInfo.readBuild());
+        RosterFile rosterFile = new RosterFile(Stream.concat(Stream.of(memoryDirectory), diskDirectories.stream())
+                .toList());
+        nodeCore.getSilentMembers().restoreRoster(rosterFile.readRoster(), rosterFile::writeRoster);
         startCore(nodeCore, memoryDirectory);
 
         PoolLimitController poolLimit = PoolLimitController.start(
@@ -129,7 +133,7 @@ final class Node {
         addProblemSource(hostStatus::listProblems);
         addProblemSource(() -> identity.findProblem().stream().toList());
         addProblemSource(() -> network.findReachabilityProblem().stream().toList());
-        StatusSource status = new StatusCollector(admin, core, hostStatus::createSnapshot);
+        StatusCollector status = new StatusCollector(admin, core, hostStatus::createSnapshot);
         if (config.get(Settings.HTTP_PORT) != 0) {
             registerResource(StatusServer.start(config.resolveHttpAddress(), status));
         }

@@ -21,6 +21,8 @@ public enum MessageType {
     DRAIN(34, 0),
     CLOSE_CONTAINER_SESSIONS(35, ProtocolLimits.MAX_NAME_BYTES),
     RESERVE_MEMORY(36, ProtocolLimits.MAX_NAME_BYTES),
+    END_SESSION(37, ProtocolLimits.MAX_NAME_BYTES),
+    DISMISS_NODE(38, ProtocolLimits.MAX_NAME_BYTES),
     SUCCESS(64, ProtocolLimits.MAX_REPLY_BYTES),
     ERROR(65, ProtocolLimits.MAX_REPLY_BYTES);
 

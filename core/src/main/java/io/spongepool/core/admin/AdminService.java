@@ -1,7 +1,5 @@
 package io.spongepool.core.admin;
 
-import io.spongepool.core.api.Callback;
-import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.status.Problem;
 import java.util.List;
 import java.util.function.Supplier;
@@ -28,6 +26,5 @@ public interface AdminService {
 
     NodeStatus getStatus();
 
-    /** Fetches the latest summary of every member from a tracker. Fails if no tracker answers. */
-    void listMembers(Callback<List<NodeSummary>> callback);
+    ClusterAdministration getCluster();
 }

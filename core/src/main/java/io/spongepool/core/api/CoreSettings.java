@@ -91,4 +91,14 @@ public interface CoreSettings {
     default long getUserMemoryQuotaBytes() {
         return Long.MAX_VALUE;
     }
+
+    /** Returns the bytes that one session may store in all tiers together; further appends are refused. */
+    default long getSessionTotalQuotaBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns the same limit for all sessions of one Unix user on this node. */
+    default long getUserTotalQuotaBytes() {
+        return Long.MAX_VALUE;
+    }
 }

@@ -5,6 +5,7 @@ import io.spongepool.core.common.ByteSemaphore;
 import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
@@ -45,6 +46,10 @@ public final class Holder {
 
     public boolean hasLeases() {
         return !leases.getLeases().isEmpty();
+    }
+
+    public HeldChunks describeHeldChunks() {
+        return leases.describeHeldChunks();
     }
 
     public long getHeldDiskBytes() {

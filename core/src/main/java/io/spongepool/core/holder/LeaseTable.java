@@ -4,6 +4,7 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.SequenceDigest;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
@@ -21,6 +22,7 @@ final class LeaseTable {
     private final NodeContext context;
     private final HeldCopyStore store;
     private final Map<Long, Lease> leases = new LinkedHashMap<>();
+    private int unverifiedCount = Integer.MAX_VALUE;
 
     LeaseTable(NodeContext context, HeldCopyStore store) {
         this.context = context;
@@ -39,6 +41,22 @@ final class LeaseTable {
 
     long countCopies() {
         return leases.values().stream().mapToLong(lease -> lease.copies.size()).sum();
+    }
+
+    HeldChunks describeHeldChunks() {
+        List<HeldChunks.LeaseOwner> owners = leases.values().stream()
+                .filter(lease -> !lease.copies.isEmpty())
+                .map(lease ->
+                        new HeldChunks.LeaseOwner(lease.ownerId, lease.owner == null ? "" : lease.owner.address()))
+                .toList();
+        // Only a restart leaves unverified copies, so a node stops scanning once it has none.
+        if (unverifiedCount > 0) {
+            unverifiedCount = (int) leases.values().stream()
+                    .flatMap(lease -> lease.copies.values().stream())
+                    .filter(copy -> copy.state == HeldCopy.State.UNVERIFIED && !copy.timedOut)
+                    .count();
+        }
+        return new HeldChunks(owners, unverifiedCount);
     }
 
     Lease renewLease(NodeInfo owner, long ownerId, int leaseMillis) {

@@ -89,6 +89,10 @@ public final class Reclaimer {
         return getUnreturnedBytes() > 0 ? HolderState.RECLAIMING : HolderState.ACTIVE;
     }
 
+    public boolean isStopping() {
+        return stopping;
+    }
+
     long getAdmissionLimitBytes() {
         return draining ? 0 : getMemoryLimitBytes();
     }

@@ -10,12 +10,14 @@ import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reports this node to the trackers and keeps a bounded view of the cluster that outlives them. */
 public final class Membership {
@@ -102,11 +104,12 @@ public final class Membership {
         return converged || seeds.isEmpty() || context.getRunningNanos() >= RESTART_NANOS;
     }
 
-    public void listSummaries(Callback<List<NodeSummary>> callback) {
+    /** Asks all trackers, since each may have missed members. Fails if none answers. */
+    public void fetchClusterView(Callback<ClusterView> callback) {
         if (seeds.isEmpty()) {
-            callback.onSuccess(List.of(summarySupplier.get()));
+            callback.onSuccess(new ClusterView(List.of(summarySupplier.get()), null));
         } else {
-            requestSummaries(seedIndex, seeds.size(), callback);
+            new ViewQuery(callback).sendRequests();
         }
     }
 
@@ -126,19 +129,6 @@ public final class Membership {
                         "No tracker has answered for " + getTrackerSilenceSeconds()
                                 + " s; check cluster.seeds and the log"))
                 : List.of();
-    }
-
-    private void requestSummaries(int index, int remainingAttempts, Callback<List<NodeSummary>> callback) {
-        requests.sendToSeed(seeds.get(index % seeds.size()), PeerMessage.SummaryRequest::new, reply -> {
-            if (reply instanceof PeerMessage.SummaryReply summaries) {
-                callback.onSuccess(summaries.summaries());
-            } else if (remainingAttempts > 1) {
-                requestSummaries(index + 1, remainingAttempts - 1, callback);
-            } else {
-                callback.onFailure(
-                        new Failure(Failure.Kind.UNAVAILABLE, "No tracker answered; the seeds are " + seeds));
-            }
-        });
     }
 
     private void sampleIfOlderThan(long intervalNanos) {
@@ -182,5 +172,46 @@ public final class Membership {
         return sample.members().stream()
                 .filter(member -> !member.node().address().equals(context.self.address()))
                 .toList();
+    }
+
+    private final class ViewQuery {
+        /** How long the other trackers may take after the first answer. A paused one must not delay every query. */
+        private static final long GRACE_PERIOD_NANOS = 500 * Durations.MILLISECOND;
+
+        private final Callback<ClusterView> callback;
+        private final List<PeerMessage.SummaryReply> replies = new ArrayList<>();
+        private int pendingCount = seeds.size();
+        private boolean finished;
+
+        ViewQuery(Callback<ClusterView> callback) {
+            this.callback = callback;
+        }
+
+        void sendRequests() {
+            seeds.forEach(seed -> requests.sendToSeed(seed, PeerMessage.SummaryRequest::new, this::onReply));
+        }
+
+        private void onReply(PeerMessage.@Nullable Reply reply) {
+            if (reply instanceof PeerMessage.SummaryReply summaries) {
+                replies.add(summaries);
+                context.schedule(GRACE_PERIOD_NANOS, this::finishQuery);
+            }
+            if (--pendingCount == 0) {
+                finishQuery();
+            }
+        }
+
+        private void finishQuery() {
+            if (finished) {
+                return;
+            }
+            finished = true;
+            if (replies.isEmpty()) {
+                callback.onFailure(new Failure(
+                        Failure.Kind.UNAVAILABLE, "No tracker answers; the seeds are " + String.join(", ", seeds)));
+            } else {
+                callback.onSuccess(ClusterView.mergeReplies(replies));
+            }
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.spongepool.core.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.Load;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The soft state of a seed node: the latest report of each member, served as random samples. */
+/** The state of a seed node: the latest report of each member, served as random samples, and the silent members. */
 public final class Tracker {
     private record Entry(NodeSummary summary, long receivedNanos) {}
 
@@ -26,10 +27,25 @@ public final class Tracker {
     private final Map<String, Entry> entries = new LinkedHashMap<>();
     private final List<String> addresses = new ArrayList<>();
     private final Map<String, List<String>> addressesByRack = new HashMap<>();
+    private final SilentMemberTable silentMembers;
     private long lastExpiryNanos;
 
     public Tracker(NodeContext context) {
         this.context = context;
+        this.silentMembers = new SilentMemberTable(
+                context,
+                () -> entries.values().stream()
+                        .map(entry -> entry.summary().node())
+                        .toList());
+    }
+
+    /** Returns how long a tracker lists a member after its last report. */
+    public static long getReportLifetimeNanos(CoreSettings settings) {
+        return 3 * settings.getReportInterval().toNanos() + 3 * Durations.SECOND;
+    }
+
+    public SilentMemberTable getSilentMembers() {
+        return silentMembers;
     }
 
     public void onReport(NodeSummary summary) {
@@ -39,6 +55,7 @@ public final class Tracker {
         }
         if (entries.put(address, new Entry(summary, context.getRunningNanos())) == null) {
             addToIndexes(summary.node());
+            silentMembers.onJoin(address);
         }
     }
 
@@ -55,8 +72,12 @@ public final class Tracker {
         return new PeerMessage.SampleReply(request.requestId(), load, entries.size(), members);
     }
 
-    public List<NodeSummary> listSummaries() {
-        return entries.values().stream().map(Entry::summary).toList();
+    public PeerMessage.SummaryReply createSummaries(PeerMessage.SummaryRequest request, Load load) {
+        return new PeerMessage.SummaryReply(
+                request.requestId(),
+                load,
+                entries.values().stream().map(Entry::summary).toList(),
+                silentMembers.createRoster());
     }
 
     public void onTick() {
@@ -65,8 +86,16 @@ public final class Tracker {
             return;
         }
         lastExpiryNanos = now;
-        long maxAgeNanos = 3 * context.settings.getReportInterval().toNanos() + 3 * Durations.SECOND;
-        if (entries.values().removeIf(entry -> now - entry.receivedNanos() > maxAgeNanos)) {
+        long lifetimeNanos = getReportLifetimeNanos(context.settings);
+        List<Entry> expired = entries.values().stream()
+                .filter(entry -> now - entry.receivedNanos() > lifetimeNanos)
+                .toList();
+        for (Entry entry : expired) {
+            entries.remove(entry.summary().node().address());
+            silentMembers.onExpiry(entry.summary(), entry.receivedNanos());
+        }
+        silentMembers.onTick();
+        if (!expired.isEmpty()) {
             addresses.clear();
             addressesByRack.clear();
             entries.values().forEach(entry -> addToIndexes(entry.summary().node()));

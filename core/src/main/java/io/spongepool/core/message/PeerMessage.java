@@ -1,7 +1,10 @@
 package io.spongepool.core.message;
 
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.SessionId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages between nodes. Any of them may be lost, delayed, reordered or duplicated. A copy of a chunk is named by
@@ -111,5 +114,26 @@ public sealed interface PeerMessage {
 
     record SummaryRequest(long requestId) implements PeerMessage {}
 
-    record SummaryReply(long requestId, Load load, List<NodeSummary> summaries) implements Reply {}
+    /** The members that report, and in {@code roster} the others. A tracker of protocol 1 sends no roster. */
+    record SummaryReply(
+            long requestId,
+            Load load,
+            List<NodeSummary> summaries,
+            @Nullable Roster roster) implements Reply {}
+
+    /** Has the receiver reconcile with its holders up to {@code sequenceMark}, or allocate a mark if there is none. */
+    record HealthRequest(long requestId, long sequenceMark) implements PeerMessage {}
+
+    record HealthReply(long requestId, Load load, boolean stopping, Reconciliation reconciliation, HeldChunks held)
+            implements Reply {}
+
+    record SessionsRequest(long requestId) implements PeerMessage {}
+
+    record SessionsReply(long requestId, Load load, List<SessionStatus> sessions) implements Reply {}
+
+    /** Ends one of the receiver's sessions. The answer is a {@link LoadReply}. */
+    record EndSession(long requestId, SessionId sessionId) implements PeerMessage {}
+
+    /** Has a tracker forget a silent member. The answer is a {@link LoadReply}. */
+    record Dismiss(long requestId, String address) implements PeerMessage {}
 }

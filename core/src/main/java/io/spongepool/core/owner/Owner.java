@@ -12,6 +12,7 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.ledger.LeaseRenewer;
+import io.spongepool.core.owner.ledger.RedundancyMonitor;
 import io.spongepool.core.owner.peer.DeleteBatcher;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
@@ -28,6 +29,7 @@ import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.owner.session.SessionTable;
+import io.spongepool.core.owner.session.TotalQuota;
 import io.spongepool.core.owner.staging.AppendQueue;
 import io.spongepool.core.owner.staging.StagingFlusher;
 import io.spongepool.core.owner.transfer.Mover;
@@ -35,6 +37,7 @@ import io.spongepool.core.owner.transfer.Relocator;
 import io.spongepool.core.owner.transfer.Repairer;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +53,7 @@ public final class Owner {
     private final DeleteBatcher deletes;
     private final CopyLedger ledger;
     private final LeaseRenewer leases;
+    private final RedundancyMonitor redundancy;
     private final Mover mover;
     private final CapacitySweep sweep;
     private final StagingFlusher flusher;
@@ -75,6 +79,7 @@ public final class Owner {
         deletes = new DeleteBatcher(context, holders, identity);
         ledger = new CopyLedger(context, capacity, holders, deletes, progress);
         leases = new LeaseRenewer(context, holders, identity, ledger, deletes);
+        redundancy = new RedundancyMonitor(context, holders, identity, ledger);
         DestinationSelector selector = new DestinationSelector(context, capacity, workingSet);
         mover = new Mover(context, capacity, holders, identity, ledger, deletes, selector, progress);
         sweep = new CapacitySweep(context, membership, requests, holders, workingSet, selector, this::onClusterFull);
@@ -85,7 +90,8 @@ public final class Owner {
                 mover,
                 new TierPolicy(context, capacity, ledger, selector, mover::countWaitingPlacements),
                 progress);
-        appends = new AppendQueue(context, capacity, ledger, flusher, progress);
+        sessions = new SessionTable(context, this::releaseFile);
+        appends = new AppendQueue(context, capacity, ledger, flusher, new TotalQuota(context, sessions), progress);
         cache = new ReadCache(context);
         CopyReader copyReader = new CopyReader(context, holders, identity, ledger);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, cache);
@@ -93,7 +99,6 @@ public final class Owner {
         relocator = new Relocator(context, capacity, ledger, selector, sweep, fetcher, mover, progress);
         repairer = new Repairer(context, holders, ledger, rebuilder, relocator);
         reader = new FileReader(context, cache, fetcher, repairer::onRangeRead);
-        sessions = new SessionTable(context, this::releaseFile);
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);
     }
@@ -148,6 +153,11 @@ public final class Owner {
                 "its container has stopped");
     }
 
+    public void endSession(SessionId id, String requester) {
+        sessions.reapSessions(
+                session -> session.getDescriptor().id().equals(id), "an administrator on " + requester + " ended it");
+    }
+
     /** Returns the sessions in descending order of size. */
     public List<SessionStatus> listSessions() {
         return sessions.getSessions().stream()
@@ -168,8 +178,8 @@ public final class Owner {
         return placementRates;
     }
 
-    public int countDegradedStripes() {
-        return repairer.countDegradedStripes();
+    public RedundancyMonitor getRedundancy() {
+        return redundancy;
     }
 
     public void updateGauges() {
@@ -183,6 +193,7 @@ public final class Owner {
         context.metrics.set(Metric.STAGING_LIMIT_BYTES, context.settings.getStagingBytes());
         context.metrics.set(Metric.READ_BUFFER_BYTES, cache.getUsedBytes());
         holders.updateGauges();
+        redundancy.scanStripes();
     }
 
     private void makeProgress() {

@@ -16,7 +16,9 @@ import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.owner.session.SessionTable;
 import io.spongepool.core.owner.staging.Append;
 import io.spongepool.core.owner.staging.AppendQueue;
+import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.SessionStatus;
+import io.spongepool.core.status.Text;
 import io.spongepool.protocol.SessionId;
 import java.util.List;
 import java.util.function.Consumer;
@@ -142,7 +144,7 @@ final class SpillFrontend implements SpillService {
         } else if (length == 0) {
             callback.onSuccess(List.of());
         } else {
-            reader.readRange(file, offset, length, mode, callback);
+            reader.readRange(file, offset, length, mode, recordReadFailure(session, callback));
         }
     }
 
@@ -154,6 +156,21 @@ final class SpillFrontend implements SpillService {
             context.appendRecord(new LogRecord.FileDeleted(file.getSession().getNumber(), fileId));
             fileReleaser.accept(file);
         }
+    }
+
+    private <T> Callback<T> recordReadFailure(Session session, Callback<T> callback) {
+        return Callback.of(callback::onSuccess, failure -> {
+            if (failure.kind() == Failure.Kind.UNAVAILABLE) {
+                SessionDescriptor descriptor = session.getDescriptor();
+                context.problems.recordEvent(
+                        descriptor.id().toString(),
+                        Problem.createWarning(
+                                "Read failed",
+                                "Task " + Text.truncateTaskName(descriptor.taskName()) + " could not read its data: "
+                                        + failure.message()));
+            }
+            callback.onFailure(failure);
+        });
     }
 
     private @Nullable Failure checkAppend(Session session, long fileId, long offset, int length) {

@@ -20,7 +20,8 @@ public enum Metric {
     EVICTED_BYTES_TOTAL("Lent bytes evicted to this node's disks."),
     ADMITTED_BYTES_TOTAL("Bytes that this node stored for other nodes."),
     EXPIRED_LEASES_TOTAL("Owners whose chunks were freed because their lease expired."),
-    REAPED_SESSIONS_TOTAL("Sessions ended because their process or connection was gone."),
+    REAPED_SESSIONS_TOTAL(
+            "Sessions ended because their process, connection or container was gone, or by an administrator."),
     SESSIONS("Open sessions."),
     FILES("Files of open sessions."),
     STAGING_BYTES("Staging space in use."),

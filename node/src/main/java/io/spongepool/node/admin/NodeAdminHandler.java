@@ -1,6 +1,7 @@
 package io.spongepool.node.admin;
 
 import io.spongepool.core.admin.AdminService;
+import io.spongepool.core.admin.HealthVerdict;
 import io.spongepool.node.config.Units;
 import io.spongepool.node.local.AdminHandler;
 import io.spongepool.node.memory.PoolLimitController;
@@ -18,6 +19,12 @@ public final class NodeAdminHandler implements AdminHandler {
     /** A {@link StatusReport} of this node alone, which never waits for a tracker. */
     public static final String NODE_VIEW = "node";
 
+    /** A {@link SessionsReport}. */
+    public static final String SESSIONS_VIEW = "sessions";
+
+    /** Followed by the caller's unique id for a health check: its {@link HealthVerdict}. */
+    public static final String HEALTH_VIEW_PREFIX = "health:";
+
     /** The state and the metrics as a properties file, for clients without a JSON parser. */
     private static final String METRICS_VIEW = "metrics";
 
@@ -25,10 +32,10 @@ public final class NodeAdminHandler implements AdminHandler {
 
     private final AdminService admin;
     private final Executor core;
-    private final StatusSource status;
+    private final StatusCollector status;
     private final PoolLimitController poolLimit;
 
-    public NodeAdminHandler(AdminService admin, Executor core, StatusSource status, PoolLimitController poolLimit) {
+    public NodeAdminHandler(AdminService admin, Executor core, StatusCollector status, PoolLimitController poolLimit) {
         this.admin = admin;
         this.core = core;
         this.status = status;
@@ -37,7 +44,15 @@ public final class NodeAdminHandler implements AdminHandler {
 
     @Override
     public CompletableFuture<String> getStatus(String view) {
+        if (view.startsWith(HEALTH_VIEW_PREFIX)) {
+            return status.<HealthVerdict>callCore(
+                            callback -> callback.onSuccess(admin.getCluster().advanceHealthCheck(view)))
+                    .thenApply(Json::formatJson);
+        }
         return switch (view) {
+            case SESSIONS_VIEW ->
+                status.callCore(admin.getCluster()::listSessions)
+                        .thenApply(sessions -> Json.formatJson(SessionsReport.from(sessions)));
             case CLUSTER_VIEW -> status.fetchReport().thenApply(StatusReport::toJson);
             case NODE_VIEW ->
                 status.fetchSnapshot()
@@ -70,6 +85,16 @@ public final class NodeAdminHandler implements AdminHandler {
     public CompletableFuture<?> reserveMemory(String containerId, long bytes) {
         // Runs in the caller; the future carries any exception.
         return CompletableFuture.runAsync(() -> poolLimit.reserveMemory(containerId, bytes), Runnable::run);
+    }
+
+    @Override
+    public CompletableFuture<String> endSession(String idPrefix) {
+        return status.callCore(callback -> admin.getCluster().endSession(idPrefix, callback));
+    }
+
+    @Override
+    public CompletableFuture<String> dismissNode(String name) {
+        return status.callCore(callback -> admin.getCluster().dismissMember(name, callback));
     }
 
     private static String formatMetrics(NodeSnapshot snapshot) {

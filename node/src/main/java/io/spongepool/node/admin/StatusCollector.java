@@ -4,14 +4,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.Callback;
-import io.spongepool.core.message.NodeSummary;
-import java.util.List;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Collects status on the core executor, and completes its futures elsewhere so that formatting never delays spills. */
@@ -44,11 +44,18 @@ public final class StatusCollector implements StatusSource {
 
     @Override
     public CompletableFuture<StatusReport> fetchReport() {
-        CompletableFuture<Optional<List<NodeSummary>>> members = new CompletableFuture<>();
-        core.execute(() -> admin.listMembers(Callback.of(
-                list -> members.complete(Optional.of(list)), failure -> members.complete(Optional.empty()))));
-        return members.completeOnTimeout(Optional.empty(), 2L * TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        return callCore(admin.getCluster()::fetchView)
+                .thenApply(Optional::of)
+                .exceptionally(error -> Optional.empty())
                 .thenCombineAsync(
-                        fetchSnapshot(), (list, snapshot) -> StatusReport.from(snapshot, list.orElse(null)), formatter);
+                        fetchSnapshot(), (view, snapshot) -> StatusReport.from(snapshot, view.orElse(null)), formatter);
+    }
+
+    /** Runs {@code request} on the core executor. A failure becomes an {@link IOException} with its message. */
+    <T> CompletableFuture<T> callCore(Consumer<Callback<T>> request) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        core.execute(() -> request.accept(Callback.of(
+                result::complete, failure -> result.completeExceptionally(new IOException(failure.message())))));
+        return result.orTimeout(3L * TIMEOUT_SECONDS, TimeUnit.SECONDS).thenApplyAsync(value -> value, formatter);
     }
 }

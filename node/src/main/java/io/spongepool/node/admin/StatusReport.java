@@ -1,24 +1,31 @@
 package io.spongepool.node.admin;
 
-import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
+import io.spongepool.core.membership.ClusterView;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
+import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.TierBytes;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The document of {@code status --json} and of the web page. Fields may be added within a format version.
  *
+ * @param warnings the messages of the node's own problems
+ * @param problems those of all nodes, critical ones first
  * @param sessions the node's largest sessions
  * @param cluster null if no tracker answered
  */
@@ -26,14 +33,27 @@ public record StatusReport(
         int formatVersion,
         NodeRow node,
         List<String> warnings,
+        List<ProblemRow> problems,
         Map<String, Long> metrics,
         List<SessionRow> sessions,
         @Nullable Cluster cluster) {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_SESSION_COUNT = 100;
-    private static final Gson GSON = new GsonBuilder().serializeNulls().create();
 
-    /** One node. {@code storedBytes} and {@code writeBytesPerSecond} describe its own sessions. */
+    /** Accepts the documents of nodes that do not report problems. */
+    public StatusReport {
+        problems = Objects.requireNonNullElse(problems, List.of());
+    }
+
+    public record ProblemRow(String node, boolean critical, String title, String message) {}
+
+    /** A node that has stopped reporting and has not been dismissed. */
+    public record DownNodeRow(String address, String machineId, String rack, long downSeconds) {}
+
+    /**
+     * One node. {@code storedBytes} and {@code writeBytesPerSecond} describe its own sessions. {@code version} and
+     * {@code commit} are empty if the node, or the tracker that passed its report on, uses peer protocol 1.
+     */
     public record NodeRow(
             String address,
             String machineId,
@@ -48,8 +68,19 @@ public record StatusReport(
             int sessionCount,
             int degradedStripeCount,
             String largestTaskName,
-            long largestSessionBytes) {
+            long largestSessionBytes,
+            String version,
+            String commit,
+            long reclaimRemainingBytes,
+            List<SessionRow> largestSessions) {
+        public NodeRow {
+            version = Objects.requireNonNullElse(version, "");
+            commit = Objects.requireNonNullElse(commit, "");
+            largestSessions = Objects.requireNonNullElse(largestSessions, List.of());
+        }
+
         static NodeRow from(NodeSummary summary) {
+            NodeSummary.Details details = summary.inferDetails();
             return new NodeRow(
                     summary.node().address(),
                     summary.node().machineId(),
@@ -64,20 +95,38 @@ public record StatusReport(
                     summary.sessionCount(),
                     summary.degradedStripeCount(),
                     summary.largestTaskName(),
-                    summary.largestSessionBytes());
+                    summary.largestSessionBytes(),
+                    details.build().version(),
+                    details.build().commit(),
+                    details.reclaimRemainingBytes(),
+                    details.largestSessions().stream()
+                            .map(session -> SessionRow.from(summary.node().address(), session))
+                            .toList());
         }
     }
 
-    /** One session of the reporting node. */
+    /** One session, and the address of the node that owns it. */
     public record SessionRow(
+            String id,
+            String node,
             String taskName,
             long userId,
             long processId,
             int fileCount,
             TierBytes writtenBytes,
             TierBytes storedBytes) {
-        static SessionRow from(SessionStatus session) {
+        public static final Comparator<SessionRow> LARGEST_FIRST =
+                Comparator.comparingLong(session -> -session.storedBytes().getTotal());
+
+        public SessionRow {
+            id = Objects.requireNonNullElse(id, "");
+            node = Objects.requireNonNullElse(node, "");
+        }
+
+        static SessionRow from(String node, SessionStatus session) {
             return new SessionRow(
+                    session.id().toString(),
+                    node,
                     session.taskName(),
                     Integer.toUnsignedLong(session.userId()),
                     session.processId(),
@@ -87,7 +136,7 @@ public record StatusReport(
         }
     }
 
-    /** The sums over all nodes that a tracker knows, and those nodes in the order of rack and address. */
+    /** The sums over all nodes that report to a tracker, and those nodes in the order of rack and address. */
     public record Cluster(
             int nodeCount,
             long machineCount,
@@ -98,8 +147,13 @@ public record StatusReport(
             long diskFreeBytes,
             TierBytes storedBytes,
             TierBytes writeBytesPerSecond,
-            List<NodeRow> nodes) {
-        static Cluster from(List<NodeSummary> members) {
+            List<NodeRow> nodes,
+            List<DownNodeRow> downNodes) {
+        public Cluster {
+            downNodes = Objects.requireNonNullElse(downNodes, List.of());
+        }
+
+        static Cluster from(List<NodeSummary> members, List<SilentMember> downMembers) {
             List<NodeRow> nodes = members.stream()
                     .map(NodeRow::from)
                     .sorted(Comparator.comparing(NodeRow::rack)
@@ -118,7 +172,14 @@ public record StatusReport(
                             tier -> computeSum(nodes, node -> node.storedBytes().get(tier))),
                     TierBytes.from(tier ->
                             computeSum(nodes, node -> node.writeBytesPerSecond().get(tier))),
-                    nodes);
+                    nodes,
+                    downMembers.stream()
+                            .map(member -> new DownNodeRow(
+                                    member.node().address(),
+                                    member.node().machineId(),
+                                    member.node().rack(),
+                                    member.silenceMillis() / 1000))
+                            .toList());
         }
 
         private static long computeSum(List<NodeRow> nodes, ToLongFunction<NodeRow> column) {
@@ -126,39 +187,73 @@ public record StatusReport(
         }
     }
 
-    public static StatusReport from(NodeSnapshot snapshot, @Nullable List<NodeSummary> members) {
+    public static StatusReport from(NodeSnapshot snapshot, @Nullable ClusterView view) {
         Map<String, Long> metrics = new TreeMap<>();
         snapshot.listSamples()
                 .forEach(sample -> metrics.put(sample.getFlatName().toLowerCase(Locale.ROOT), sample.value()));
         NodeSummary self = snapshot.status().summary();
         // A tracker's copy of this node's summary is up to a report interval old.
-        Cluster cluster = members == null
-                ? null
-                : Cluster.from(Stream.concat(
-                                Stream.of(self),
-                                members.stream()
-                                        .filter(member -> !member.node()
-                                                .address()
-                                                .equals(self.node().address())))
-                        .toList());
+        List<NodeSummary> members = new ArrayList<>(List.of(self));
+        List<SilentMember> downMembers = List.of();
+        if (view != null) {
+            Predicate<NodeInfo> isOther =
+                    node -> !node.address().equals(self.node().address());
+            view.members().stream()
+                    .filter(member -> isOther.test(member.node()))
+                    .forEach(members::add);
+            downMembers = view.listSilentMembers().stream()
+                    .filter(member -> member.isDown() && isOther.test(member.node()))
+                    .toList();
+        }
         return new StatusReport(
                 FORMAT_VERSION,
                 NodeRow.from(self),
                 snapshot.listWarnings(),
+                listProblems(members, downMembers),
                 metrics,
                 snapshot.status().sessions().stream()
                         .limit(MAX_SESSION_COUNT)
-                        .map(SessionRow::from)
+                        .map(session -> SessionRow.from(self.node().address(), session))
                         .toList(),
-                cluster);
+                view == null ? null : Cluster.from(members, downMembers));
+    }
+
+    private static List<ProblemRow> listProblems(List<NodeSummary> members, List<SilentMember> downMembers) {
+        List<ProblemRow> rows = new ArrayList<>();
+        for (SilentMember member : downMembers) {
+            String address = member.node().address();
+            rows.add(new ProblemRow(
+                    address,
+                    true,
+                    "Node down",
+                    "No report for " + formatAge(Duration.ofMillis(member.silenceMillis()))
+                            + "; start it, or run 'spongepool dismiss " + address + "'"));
+        }
+        for (NodeSummary member : members) {
+            for (Problem problem : member.inferDetails().problems()) {
+                rows.add(new ProblemRow(
+                        member.node().address(), problem.critical(), problem.title(), problem.message()));
+            }
+        }
+        rows.sort(Comparator.comparing((ProblemRow row) -> !row.critical())
+                .thenComparing(ProblemRow::title)
+                .thenComparing(ProblemRow::node));
+        return rows;
+    }
+
+    private static String formatAge(Duration age) {
+        if (age.toMinutes() < 2) {
+            return age.toSeconds() + " s";
+        }
+        return age.toHours() < 2 ? age.toMinutes() + " min" : age.toHours() + " h";
     }
 
     public static StatusReport fromJson(String json) {
-        return GSON.fromJson(json, StatusReport.class);
+        return Json.parseJson(json, StatusReport.class);
     }
 
     public String toJson() {
-        return GSON.toJson(this);
+        return Json.formatJson(this);
     }
 
     public long getMetric(Metric metric) {

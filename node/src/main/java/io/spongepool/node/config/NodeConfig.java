@@ -42,6 +42,8 @@ public final class NodeConfig implements CoreSettings {
     private final long linkBytesPerSecond;
     private final long sessionMemoryQuotaBytes;
     private final long userMemoryQuotaBytes;
+    private final long sessionTotalQuotaBytes;
+    private final long userTotalQuotaBytes;
     private final boolean tierOrderStrict;
     private final Duration backingTime;
     private final Duration leaseDuration;
@@ -63,6 +65,8 @@ public final class NodeConfig implements CoreSettings {
                 resolveBufferSize(Settings.INBOUND_BUFFER_SIZE, CORE_DEFAULTS.getInboundBufferBytes(), 2L * chunkBytes);
         sessionMemoryQuotaBytes = getLimit(Settings.QUOTA_SESSION_MEMORY);
         userMemoryQuotaBytes = getLimit(Settings.QUOTA_USER_MEMORY);
+        sessionTotalQuotaBytes = getLimit(Settings.QUOTA_SESSION_TOTAL);
+        userTotalQuotaBytes = getLimit(Settings.QUOTA_USER_TOTAL);
         tierOrderStrict = get(Settings.PLACEMENT_STRICT_TIER_ORDER);
         backingTime = get(Settings.DISK_BACKING_TIME);
         leaseDuration = get(Settings.LEASE_DURATION);
@@ -186,6 +190,16 @@ public final class NodeConfig implements CoreSettings {
     @Override
     public long getUserMemoryQuotaBytes() {
         return userMemoryQuotaBytes;
+    }
+
+    @Override
+    public long getSessionTotalQuotaBytes() {
+        return sessionTotalQuotaBytes;
+    }
+
+    @Override
+    public long getUserTotalQuotaBytes() {
+        return userTotalQuotaBytes;
     }
 
     @Override

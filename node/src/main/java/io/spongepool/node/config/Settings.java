@@ -171,9 +171,16 @@ public final class Settings {
             "quota.session-memory",
             NONE,
             SIZE,
-            "The local and remote memory that one session may occupy. The rest goes to disk; a quota never refuses a write.");
+            "The local and remote memory that one session may occupy. The rest goes to disk.");
     public static final Setting<Long> QUOTA_USER_MEMORY = defineSetting(
             "quota.user-memory", NONE, SIZE, "The same limit for all sessions of one Unix user on this node.");
+    public static final Setting<Long> QUOTA_SESSION_TOTAL = defineSetting(
+            "quota.session-total",
+            NONE,
+            SIZE,
+            "The bytes that one session may store in all tiers together, without parity. Further writes are refused, as in a full cluster.");
+    public static final Setting<Long> QUOTA_USER_TOTAL = defineSetting(
+            "quota.user-total", NONE, SIZE, "The same limit for all sessions of one Unix user on this node.");
     public static final Setting<String> NETWORK_BIND = defineSetting(
             "network.bind",
             AUTO,

@@ -14,4 +14,10 @@ public interface AdminHandler {
     CompletableFuture<?> closeContainerSessions(String containerId);
 
     CompletableFuture<?> reserveMemory(String containerId, long bytes);
+
+    /** Returns a description of the result. */
+    CompletableFuture<String> endSession(String idPrefix);
+
+    /** Returns a description of the result. */
+    CompletableFuture<String> dismissNode(String name);
 }

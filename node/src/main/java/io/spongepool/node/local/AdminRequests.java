@@ -27,6 +27,8 @@ record AdminRequests(ClientIdentity client, ServerContext server, ReplyWriter re
             case SET_LEND_LIMIT -> handler.setLendLimit(request.offset());
             case DRAIN -> handler.drain();
             case CLOSE_CONTAINER_SESSIONS -> handler.closeContainerSessions(name);
+            case END_SESSION -> handler.endSession(name);
+            case DISMISS_NODE -> handler.dismissNode(name);
             case RESERVE_MEMORY -> handler.reserveMemory(name, request.offset());
             default -> throw new IllegalArgumentException(request.type() + " is not an administrative request");
         };

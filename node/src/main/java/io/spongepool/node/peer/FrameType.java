@@ -22,7 +22,13 @@ enum FrameType {
     SUMMARY_REQUEST,
     SUMMARY_REPLY,
     /** A {@link RoutingMessage}. */
-    ROUTING;
+    ROUTING,
+    HEALTH_REQUEST,
+    HEALTH_REPLY,
+    SESSIONS_REQUEST,
+    SESSIONS_REPLY,
+    END_SESSION,
+    DISMISS;
 
     /** Returns the first protocol version that has this type. */
     int getMinVersion() {

@@ -6,11 +6,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.Member;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Reconciliation;
+import io.spongepool.core.message.Roster;
+import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.status.Build;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Problem;
@@ -103,8 +107,33 @@ final class MessageDecoder {
             case SUMMARY_REQUEST -> new PeerMessage.SummaryRequest(readLong());
             case SUMMARY_REPLY ->
                 new PeerMessage.SummaryReply(
-                        readLong(), readLoad(), readList(PeerMessage.MAX_MEMBER_COUNT, this::readSummary));
+                        readLong(),
+                        readLoad(),
+                        readList(PeerMessage.MAX_MEMBER_COUNT, this::readSummary),
+                        version >= 2 ? readRoster() : null);
+            case HEALTH_REQUEST -> new PeerMessage.HealthRequest(readLong(), readLong());
+            case HEALTH_REPLY ->
+                new PeerMessage.HealthReply(
+                        readLong(),
+                        readLoad(),
+                        readBoolean(),
+                        new Reconciliation(readLong(), readLong(), readInt(), readInt()),
+                        new HeldChunks(
+                                readList(
+                                        PeerMessage.MAX_SEQUENCE_COUNT,
+                                        () -> new HeldChunks.LeaseOwner(readLong(), readString())),
+                                readInt()));
+            case SESSIONS_REQUEST -> new PeerMessage.SessionsRequest(readLong());
+            case SESSIONS_REPLY -> new PeerMessage.SessionsReply(readLong(), readLoad(), readSessions());
+            case END_SESSION -> new PeerMessage.EndSession(readLong(), new SessionId(readLong(), readLong()));
+            case DISMISS -> new PeerMessage.Dismiss(readLong(), readString());
         };
+    }
+
+    private Roster readRoster() {
+        return new Roster(
+                readLong(),
+                readList(PeerMessage.MAX_MEMBER_COUNT, () -> new SilentMember(readNode(), readLong(), readBoolean())));
     }
 
     private NodeInfo readNode() {

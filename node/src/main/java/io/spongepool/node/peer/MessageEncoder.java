@@ -1,12 +1,17 @@
 package io.spongepool.node.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Reconciliation;
+import io.spongepool.core.message.Roster;
 import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,6 +63,20 @@ final class MessageEncoder {
         } else if (message instanceof PeerMessage.SampleRequest request) {
             output.writeLong(request.requestId()).writeInt(request.count());
             return FrameType.SAMPLE_REQUEST;
+        } else if (message instanceof PeerMessage.HealthRequest request) {
+            output.writeLong(request.requestId()).writeLong(request.sequenceMark());
+            return FrameType.HEALTH_REQUEST;
+        } else if (message instanceof PeerMessage.SessionsRequest request) {
+            output.writeLong(request.requestId());
+            return FrameType.SESSIONS_REQUEST;
+        } else if (message instanceof PeerMessage.EndSession request) {
+            output.writeLong(request.requestId());
+            writeSessionId(request.sessionId());
+            return FrameType.END_SESSION;
+        } else if (message instanceof PeerMessage.Dismiss request) {
+            output.writeLong(request.requestId());
+            writeString(request.address());
+            return FrameType.DISMISS;
         }
         output.writeLong(((PeerMessage.SummaryRequest) message).requestId());
         return FrameType.SUMMARY_REQUEST;
@@ -86,9 +105,39 @@ final class MessageEncoder {
                 writeLoad(member.load());
             });
             return FrameType.SAMPLE_REPLY;
+        } else if (message instanceof PeerMessage.HealthReply reply) {
+            writeHealth(reply);
+            return FrameType.HEALTH_REPLY;
+        } else if (message instanceof PeerMessage.SessionsReply reply) {
+            writeList(reply.sessions(), this::writeSession);
+            return FrameType.SESSIONS_REPLY;
         }
-        writeList(((PeerMessage.SummaryReply) message).summaries(), this::writeSummary);
+        PeerMessage.SummaryReply reply = (PeerMessage.SummaryReply) message;
+        writeList(reply.summaries(), this::writeSummary);
+        if (version >= 2) {
+            writeRoster(requireNonNull(reply.roster()));
+        }
         return FrameType.SUMMARY_REPLY;
+    }
+
+    private void writeRoster(Roster roster) {
+        output.writeLong(roster.historyMillis());
+        writeList(roster.members(), member -> {
+            writeNode(member.node());
+            output.writeLong(member.silenceMillis()).writeBoolean(member.idle());
+        });
+    }
+
+    private void writeHealth(PeerMessage.HealthReply reply) {
+        Reconciliation reconciliation = reply.reconciliation();
+        output.writeBoolean(reply.stopping());
+        output.writeLong(reconciliation.ownerId()).writeLong(reconciliation.sequenceMark());
+        output.writeInt(reconciliation.pendingHolderCount()).writeInt(reconciliation.degradedStripeCount());
+        writeList(reply.held().owners(), owner -> {
+            output.writeLong(owner.ownerId());
+            writeString(owner.address());
+        });
+        output.writeInt(reply.held().unverifiedCount());
     }
 
     void writeNode(NodeInfo node) {
@@ -135,11 +184,15 @@ final class MessageEncoder {
     }
 
     private void writeSession(SessionStatus session) {
-        output.writeLong(session.id().high()).writeLong(session.id().low());
+        writeSessionId(session.id());
         writeString(session.taskName());
         output.writeInt(session.userId()).writeLong(session.processId()).writeInt(session.fileCount());
         writeTierBytes(session.writtenBytes());
         writeTierBytes(session.storedBytes());
+    }
+
+    private void writeSessionId(SessionId id) {
+        output.writeLong(id.high()).writeLong(id.low());
     }
 
     private void writeTierBytes(TierBytes bytes) {

@@ -1,6 +1,7 @@
 package io.spongepool.node.admin;
 
 import io.spongepool.core.admin.NodeStatus;
+import io.spongepool.core.membership.ClusterView;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
@@ -30,9 +31,11 @@ public record FixedStatusSource(int nodeCount, String taskName, Map<Metric, Long
         return fetchSnapshot()
                 .thenApply(snapshot -> StatusReport.from(
                         snapshot,
-                        IntStream.range(0, nodeCount)
-                                .mapToObj(this::createSummary)
-                                .toList()));
+                        new ClusterView(
+                                IntStream.range(0, nodeCount)
+                                        .mapToObj(this::createSummary)
+                                        .toList(),
+                                null)));
     }
 
     private NodeSummary createSummary(int index) {

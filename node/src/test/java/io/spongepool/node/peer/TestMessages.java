@@ -7,11 +7,15 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.Member;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Reconciliation;
+import io.spongepool.core.message.Roster;
+import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.status.Build;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Problem;
@@ -62,7 +66,19 @@ final class TestMessages {
                 new PeerMessage.SampleRequest(1, 2),
                 new PeerMessage.SampleReply(1, LOAD, 2, List.of(new Member(NODE, LOAD))),
                 new PeerMessage.SummaryRequest(1),
-                new PeerMessage.SummaryReply(1, LOAD, List.of(summary, summary)));
+                new PeerMessage.SummaryReply(
+                        1, LOAD, List.of(summary, summary), new Roster(2, List.of(new SilentMember(NODE, 3, true)))),
+                new PeerMessage.HealthRequest(1, 2),
+                new PeerMessage.HealthReply(
+                        1,
+                        LOAD,
+                        true,
+                        new Reconciliation(2, 3, 4, 5),
+                        new HeldChunks(List.of(new HeldChunks.LeaseOwner(6, "owner")), 7)),
+                new PeerMessage.SessionsRequest(1),
+                new PeerMessage.SessionsReply(1, LOAD, SESSIONS),
+                new PeerMessage.EndSession(1, new SessionId(2, 3)),
+                new PeerMessage.Dismiss(1, "worker"));
     }
 
     static PeerMessage createPut(ByteBufAllocator allocator, byte[] content) {

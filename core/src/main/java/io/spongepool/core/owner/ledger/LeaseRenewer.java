@@ -50,7 +50,7 @@ public final class LeaseRenewer {
         long now = context.getNanos();
         for (RemoteHolder holder : holders.getHolders()) {
             if (holder.getLease().isRenewalDue(now, intervalNanos)) {
-                holder.getLease().startRenewal(now);
+                holder.getLease().startRenewal(now, identity.peekSequence());
                 renewLease(holder, 0);
             }
         }

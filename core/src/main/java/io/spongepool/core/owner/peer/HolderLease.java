@@ -17,6 +17,10 @@ public final class HolderLease {
     /** The holder may have a copy that {@link #copies} lacks. */
     private boolean unreconciled;
 
+    /** The resolved sequence limit at the start of the current renewal, and of the last one that was answered. */
+    private long renewingSequenceLimit;
+
+    private long reconciledSequenceLimit;
     private boolean renewing;
     private long lastRenewalNanos = Durations.NEVER;
 
@@ -63,17 +67,25 @@ public final class HolderLease {
         return !renewing && (unreconciled || !copies.isEmpty()) && nowNanos - lastRenewalNanos >= intervalNanos;
     }
 
-    void requestRenewal() {
+    /** Returns whether the holder has confirmed the copies below {@code sequenceMark} since that was allocated. */
+    public boolean isReconciledAfter(long sequenceMark) {
+        return reconciledSequenceLimit > sequenceMark
+                || (copies.lowerKey(sequenceMark) == null && unresolvedSequences.lower(sequenceMark) == null);
+    }
+
+    public void requestRenewal() {
         lastRenewalNanos = Durations.NEVER;
     }
 
-    public void startRenewal(long nowNanos) {
+    public void startRenewal(long nowNanos, long nextSequence) {
+        renewingSequenceLimit = getResolvedSequenceLimit(nextSequence);
         lastRenewalNanos = nowNanos;
         unreconciled = !unresolvedSequences.isEmpty();
         renewing = true;
     }
 
     public void finishRenewal() {
+        reconciledSequenceLimit = renewingSequenceLimit;
         renewing = false;
     }
 

@@ -31,6 +31,9 @@ public final class Session {
     /** The part of {@link #stagedBytes} that is being placed. */
     private final ByteCounter flushingBytes = new ByteCounter("session placements");
 
+    /** The bytes of appends that are being copied to staging. */
+    private final ByteCounter appendingBytes = new ByteCounter("session appends");
+
     /** Local and remote memory, parity and reservations included. */
     final ByteCounter memoryBytes = new ByteCounter("session memory");
 
@@ -81,6 +84,10 @@ public final class Session {
 
     public ByteCounter getFlushingBytes() {
         return flushingBytes;
+    }
+
+    public ByteCounter getAppendingBytes() {
+        return appendingBytes;
     }
 
     TierBytes getWrittenBytes() {

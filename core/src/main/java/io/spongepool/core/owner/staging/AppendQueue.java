@@ -11,6 +11,7 @@ import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.owner.session.SessionTable;
+import io.spongepool.core.owner.session.TotalQuota;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ public final class AppendQueue {
     private final Capacity capacity;
     private final CopyLedger ledger;
     private final StagingFlusher flusher;
+    private final TotalQuota quota;
     private final Trigger progress;
     private final Map<Session, Deque<Append>> queues = new LinkedHashMap<>();
     /** The consecutive appends that are being copied to staging, oldest first. */
@@ -41,11 +43,17 @@ public final class AppendQueue {
     private long firstAllocationFailureNanos = Durations.NEVER;
 
     public AppendQueue(
-            NodeContext context, Capacity capacity, CopyLedger ledger, StagingFlusher flusher, Trigger progress) {
+            NodeContext context,
+            Capacity capacity,
+            CopyLedger ledger,
+            StagingFlusher flusher,
+            TotalQuota quota,
+            Trigger progress) {
         this.context = context;
         this.capacity = capacity;
         this.ledger = ledger;
         this.flusher = flusher;
+        this.quota = quota;
         this.progress = progress;
     }
 
@@ -148,6 +156,7 @@ public final class AppendQueue {
         Deque<StagingWrite> writes = requireNonNull(writesByFile.get(append.file()));
         return writes.getLast().canPrecede(append)
                 && writes.stream().noneMatch(StagingWrite::hasFailed)
+                && quota.findViolation(append.file().getSession(), append.data().length()) == null
                 && context.environment.metadataLog().canGrow();
     }
 
@@ -173,7 +182,12 @@ public final class AppendQueue {
                     "Append at offset " + append.offset() + " does not continue file " + file.getId() + " of length "
                             + file.getLength());
         }
-        return grows && !context.environment.metadataLog().canGrow() ? SessionTable.LOG_FULL : null;
+        if (!grows) {
+            return null;
+        }
+        return context.environment.metadataLog().canGrow()
+                ? quota.findViolation(file.getSession(), append.getEndOffset() - file.getLength())
+                : SessionTable.LOG_FULL;
     }
 
     /** Commits the copied writes in order. A failed write also undoes those after it, once their copies have ended. */

@@ -103,6 +103,7 @@ final class StagingWrite {
         MemoryStore memory = context.environment.localMemory();
 
         ledger.chargeStaging(file.getSession(), requiredBytes);
+        file.getSession().getAppendingBytes().add(append.getEndOffset() - startOffset);
         pendingCount = pieces.size() + 1;
         Runnable onCopied = () -> {
             if (--pendingCount == 0) {
@@ -153,6 +154,7 @@ final class StagingWrite {
     }
 
     void commit() {
+        file.getSession().getAppendingBytes().subtract(append.getEndOffset() - startOffset);
         List<Chunk> changedChunks = new ArrayList<>(pieces.size() + 1);
         context.metrics.add(Metric.APPENDED_BYTES_TOTAL, append.getEndOffset() - file.getLength());
         if (tailBytes > 0) {
@@ -175,6 +177,7 @@ final class StagingWrite {
     }
 
     void rollBack() {
+        file.getSession().getAppendingBytes().subtract(append.getEndOffset() - startOffset);
         for (Piece piece : pieces) {
             if (piece.address != UNALLOCATED) {
                 context.environment.localMemory().free(piece.address, piece.capacity);

@@ -13,13 +13,9 @@ import io.spongepool.core.owner.read.Rebuilder;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.owner.session.Move;
-import io.spongepool.core.owner.session.Stripe;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Queue;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Restores the redundancy of stripes with a damaged member, or with one whose holder stays unreachable. */
 public final class Repairer {
@@ -93,17 +89,6 @@ public final class Repairer {
                     readRepairBytes,
                     callback -> verifyChunk(chunk, data.share(), callback));
         }
-    }
-
-    public int countDegradedStripes() {
-        Set<@Nullable Stripe> stripes = new HashSet<>();
-        ledger.getDamagedChunks().forEach(chunk -> stripes.add(chunk.getStripe()));
-        for (RemoteHolder holder : holders.getHolders()) {
-            if (holder.isUnreachable()) {
-                holder.getLease().getCopies().values().forEach(chunk -> stripes.add(chunk.getStripe()));
-            }
-        }
-        return stripes.size();
     }
 
     private void verifyChunk(Chunk chunk, Payload data, Callback<Payload> callback) {

@@ -1,0 +1,12 @@
+package io.spongepool.core.admin;
+
+import io.spongepool.core.status.SessionStatus;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The sessions of all members.
+ *
+ * @param unansweredNodes the members with sessions that are down, unreachable or of peer protocol 1
+ */
+public record ClusterSessions(Map<String, List<SessionStatus>> sessionsByNode, List<String> unansweredNodes) {}

@@ -1,0 +1,54 @@
+package io.spongepool.core.membership;
+
+import io.spongepool.core.message.NodeSummary;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Roster;
+import io.spongepool.core.message.SilentMember;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the trackers know together. A member is silent only if it reports to none of them.
+ *
+ * @param roster null if all trackers use peer protocol 1, and so forget silent members
+ */
+public record ClusterView(
+        List<NodeSummary> members, @Nullable Roster roster) {
+    static ClusterView mergeReplies(List<PeerMessage.SummaryReply> replies) {
+        Map<String, NodeSummary> members = new LinkedHashMap<>();
+        Map<String, SilentMember> silentMembers = new LinkedHashMap<>();
+        long historyMillis = -1;
+        for (PeerMessage.SummaryReply reply : replies) {
+            for (NodeSummary summary : reply.summaries()) {
+                members.merge(
+                        summary.node().address(), summary, (first, second) -> first.details() == null ? second : first);
+            }
+            Roster roster = reply.roster();
+            if (roster != null) {
+                historyMillis = Math.max(historyMillis, roster.historyMillis());
+                for (SilentMember member : roster.members()) {
+                    silentMembers.merge(member.node().address(), member, ClusterView::mergeSilence);
+                }
+            }
+        }
+        members.keySet().forEach(silentMembers::remove);
+        return new ClusterView(
+                List.copyOf(members.values()),
+                historyMillis < 0 ? null : new Roster(historyMillis, List.copyOf(silentMembers.values())));
+    }
+
+    public List<SilentMember> listSilentMembers() {
+        return roster == null ? List.of() : roster.members();
+    }
+
+    private static SilentMember mergeSilence(SilentMember first, SilentMember second) {
+        return new SilentMember(
+                first.node(),
+                first.isDown() && second.isDown()
+                        ? Math.min(first.silenceMillis(), second.silenceMillis())
+                        : Math.max(first.silenceMillis(), second.silenceMillis()),
+                first.idle() && second.idle());
+    }
+}

@@ -1,0 +1,116 @@
+package io.spongepool.core.membership;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.NodeSummary;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Roster;
+import io.spongepool.core.message.SilentMember;
+import io.spongepool.core.status.HolderState;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A tracker's members that have stopped reporting. They stay until they report again or an operator dismisses them. */
+public final class SilentMemberTable {
+    private record Entry(NodeInfo node, long lastReportNanos, boolean idle) {}
+
+    private final NodeContext context;
+    private final Supplier<List<NodeInfo>> reportingMembers;
+    private final Map<String, Entry> entries = new LinkedHashMap<>();
+    private @Nullable Consumer<Roster> storage;
+    private long restoredHistoryNanos;
+    private long storedHistoryNanos;
+    private long downCount;
+    private boolean changed;
+
+    SilentMemberTable(NodeContext context, Supplier<List<NodeInfo>> reportingMembers) {
+        this.context = context;
+        this.reportingMembers = reportingMembers;
+    }
+
+    /** Adds the members of the previous process's {@code stored} roster, and passes each later one to {@code output}. */
+    public void restoreRoster(Roster stored, Consumer<Roster> output) {
+        storage = output;
+        restoredHistoryNanos = stored.historyMillis() * Durations.MILLISECOND;
+        storedHistoryNanos = restoredHistoryNanos;
+        for (SilentMember member : stored.members()) {
+            long lastReportNanos = context.getRunningNanos() - member.silenceMillis() * Durations.MILLISECOND;
+            entries.putIfAbsent(member.node().address(), new Entry(member.node(), lastReportNanos, member.idle()));
+        }
+        reportingMembers.get().forEach(node -> entries.remove(node.address()));
+    }
+
+    public void dismissMember(String address) {
+        if (entries.remove(address) != null) {
+            changed = true;
+            context.environment.eventLog().info("Dismissed member " + address);
+        }
+    }
+
+    void onJoin(String address) {
+        entries.remove(address);
+        changed = true;
+    }
+
+    void onExpiry(NodeSummary summary, long lastReportNanos) {
+        changed = true;
+        boolean idle = summary.sessionCount() == 0;
+        // Draining and then stopping a node is how operators retire it.
+        if (idle && summary.state() == HolderState.DRAINED) {
+            return;
+        }
+        entries.put(summary.node().address(), new Entry(summary.node(), lastReportNanos, idle));
+        if (entries.size() > PeerMessage.MAX_MEMBER_COUNT) {
+            entries.remove(entries.keySet().iterator().next());
+        }
+    }
+
+    void onTick() {
+        List<NodeInfo> reporting = reportingMembers.get();
+        Roster roster = createRoster();
+        long previousDownCount = downCount;
+        downCount = reporting.isEmpty()
+                ? 0
+                : roster.members().stream().filter(SilentMember::isDown).count();
+        context.metrics.set(Metric.DOWN_MEMBERS, downCount);
+        changed |= downCount != previousDownCount
+                || (storedHistoryNanos < Membership.RESTART_NANOS && getHistoryNanos() >= Membership.RESTART_NANOS);
+        if (changed && storage != null && !reporting.isEmpty()) {
+            changed = false;
+            storedHistoryNanos = getHistoryNanos();
+            // A member that reports now may open a session before the next process hears from it.
+            storage.accept(new Roster(
+                    roster.historyMillis(),
+                    Stream.concat(
+                                    reporting.stream().map(node -> new SilentMember(node, 0, false)),
+                                    roster.members().stream())
+                            .limit(PeerMessage.MAX_MEMBER_COUNT)
+                            .toList()));
+        }
+    }
+
+    Roster createRoster() {
+        long lifetimeNanos = Tracker.getReportLifetimeNanos(context.settings);
+        List<SilentMember> members = new ArrayList<>();
+        for (Entry entry : entries.values()) {
+            long silenceNanos = context.getRunningNanos() - entry.lastReportNanos();
+            members.add(new SilentMember(
+                    entry.node(),
+                    silenceNanos > lifetimeNanos ? silenceNanos / Durations.MILLISECOND : 0,
+                    entry.idle()));
+        }
+        return new Roster(getHistoryNanos() / Durations.MILLISECOND, members);
+    }
+
+    private long getHistoryNanos() {
+        return restoredHistoryNanos + context.getRunningNanos();
+    }
+}

@@ -1,0 +1,12 @@
+package io.spongepool.core.message;
+
+/**
+ * An owner's progress in comparing its chunks with its holders' inventories.
+ *
+ * @param sequenceMark a sequence number that the owner allocated for the requester. A renewal that covers it was sent
+ *     later, so it needs no clock to be known as fresh.
+ * @param pendingHolderCount the holders of earlier copies that have not yet answered such a renewal
+ */
+public record Reconciliation(long ownerId, long sequenceMark, int pendingHolderCount, int degradedStripeCount) {
+    public static final long NO_MARK = -1;
+}

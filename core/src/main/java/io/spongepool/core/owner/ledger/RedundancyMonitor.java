@@ -1,0 +1,130 @@
+package io.spongepool.core.owner.ledger;
+
+import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.message.NodeSummary;
+import io.spongepool.core.message.Reconciliation;
+import io.spongepool.core.owner.peer.HolderLease;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.peer.RemoteHolder;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.owner.session.Stripe;
+import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.Problem;
+import io.spongepool.core.status.Text;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells operators which of this owner's stripes have lost their redundancy, and which data is unreadable. */
+public final class RedundancyMonitor {
+    private final NodeContext context;
+    private final HolderTable holders;
+    private final OwnerIdentity identity;
+    private final CopyLedger ledger;
+    private final Map<OwnedFile, Long> unreadableBytesByFile = new LinkedHashMap<>();
+    private final Map<Session, Long> lostBytesBySession = new HashMap<>();
+    private int degradedStripeCount;
+
+    public RedundancyMonitor(NodeContext context, HolderTable holders, OwnerIdentity identity, CopyLedger ledger) {
+        this.context = context;
+        this.holders = holders;
+        this.identity = identity;
+        this.ledger = ledger;
+        context.problems.addSource(this::listProblems);
+    }
+
+    /** Returns the count at the last {@link #scanStripes}. */
+    public int getDegradedStripeCount() {
+        return degradedStripeCount;
+    }
+
+    /** Updates the gauges and problems, in time proportional to the number of lost and unreachable chunks. */
+    public void scanStripes() {
+        recordLosses();
+        Set<Chunk> missingChunks = new LinkedHashSet<>(ledger.getDamagedChunks());
+        streamUnreachableHolders()
+                .forEach(holder ->
+                        missingChunks.addAll(holder.getLease().getCopies().values()));
+        Map<@Nullable Stripe, Integer> missingCounts = new HashMap<>();
+        missingChunks.forEach(chunk -> missingCounts.merge(chunk.getStripe(), 1, Integer::sum));
+        degradedStripeCount = missingCounts.size();
+        unreadableBytesByFile.clear();
+        for (Chunk chunk : missingChunks) {
+            if (!chunk.isParity() && missingCounts.getOrDefault(chunk.getStripe(), 0) > 1) {
+                unreadableBytesByFile.merge(chunk.getFile(), (long) chunk.getLength(), Long::sum);
+            }
+        }
+        context.metrics.set(
+                Metric.UNREADABLE_BYTES, unreadableBytesByFile.values().stream().reduce(0L, Long::sum));
+    }
+
+    /** Requests a renewal from each holder that has not confirmed its copies since {@code requestedMark}. */
+    public Reconciliation reconcileHolders(long requestedMark) {
+        // A higher mark is from before this node lost its metadata.
+        boolean known = requestedMark != Reconciliation.NO_MARK && requestedMark < identity.peekSequence();
+        long mark = known ? requestedMark : identity.allocateSequence();
+        List<HolderLease> pendingLeases = holders.getHolders().stream()
+                .map(RemoteHolder::getLease)
+                .filter(lease -> !lease.isReconciledAfter(mark))
+                .toList();
+        if (known) {
+            pendingLeases.forEach(HolderLease::requestRenewal);
+        }
+        scanStripes();
+        return new Reconciliation(identity.getOwnerId(), mark, pendingLeases.size(), degradedStripeCount);
+    }
+
+    /** Deleting unreadable data also ends its stripes' degradation, which must not look like a repair. */
+    private void recordLosses() {
+        lostBytesBySession.keySet().removeIf(session -> session.getFiles().isEmpty());
+        unreadableBytesByFile.forEach((file, bytes) -> {
+            if (file.isDeleted()) {
+                SessionDescriptor descriptor = file.getSession().getDescriptor();
+                long lostBytes = lostBytesBySession.merge(file.getSession(), bytes, Long::sum);
+                context.problems.recordEvent(
+                        descriptor.id().toString(),
+                        Problem.createWarning(
+                                "Data lost",
+                                Text.formatMebibytes(lostBytes) + " of task "
+                                        + Text.truncateTaskName(descriptor.taskName())
+                                        + " was still unreadable when the task ended or deleted it"));
+            }
+        });
+    }
+
+    private List<Problem> listProblems() {
+        List<Problem> problems = new ArrayList<>();
+        Map<Session, Long> bytesBySession = new LinkedHashMap<>();
+        unreadableBytesByFile.forEach((file, bytes) -> bytesBySession.merge(file.getSession(), bytes, Long::sum));
+        bytesBySession.forEach((session, bytes) -> problems.add(Problem.createCritical(
+                "Data unreadable",
+                Text.formatMebibytes(bytes) + " of task "
+                        + Text.truncateTaskName(session.getDescriptor().taskName())
+                        + " is unreadable, because several members of its stripes are lost or unreachable")));
+        if (degradedStripeCount > 0) {
+            problems.add(NodeSummary.describeDegradedStripes(
+                    degradedStripeCount,
+                    streamUnreachableHolders()
+                            .map(holder -> holder.getNode().address())
+                            .sorted()
+                            .toList()));
+        }
+        return problems;
+    }
+
+    private Stream<RemoteHolder> streamUnreachableHolders() {
+        return holders.getHolders().stream()
+                .filter(holder ->
+                        holder.isUnreachable() && !holder.getLease().getCopies().isEmpty());
+    }
+}

@@ -1,0 +1,51 @@
+package io.spongepool.node.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.Roster;
+import io.spongepool.core.message.SilentMember;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RosterFileTest {
+    private static final NodeInfo NODE = new NodeInfo("worker1:7420", "worker1", "/rack é");
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{", "[]", "{\"formatVersion\":1}", "{\"formatVersion\":1,\"members\":[{}]}"})
+    void survivesMissingDirectoryAndCorruptCopy(String corruptText) throws IOException {
+        Path missing = directory.resolve("missing");
+        Path corrupt = Files.createDirectory(directory.resolve("corrupt"));
+        RosterFile file = new RosterFile(List.of(missing, corrupt, directory));
+        Roster roster = new Roster(7, List.of(new SilentMember(NODE, 0, false)));
+        file.writeRoster(roster);
+        await().until(() -> Files.exists(corrupt.resolve("members")) && Files.exists(directory.resolve("members")));
+        Files.writeString(corrupt.resolve("members"), corruptText);
+
+        await().untilAsserted(() -> assertThat(file.readRoster()).isEqualTo(roster));
+        assertThat(missing).doesNotExist();
+    }
+
+    @Test
+    void readsFormatOneAndCountsDowntimeAsSilence() throws IOException {
+        Files.writeString(directory.resolve("members"), """
+                {"formatVersion":1,"writeMillis":2000,"historyMillis":7,"members":[
+                {"address":"worker1:7420","machineId":"worker1","rack":"/rack é","lastReportMillis":1000,"idle":true}]}
+                """);
+        long minSilenceMillis = System.currentTimeMillis() - 1000;
+        assertThat(new RosterFile(List.of(directory)).readRoster().members())
+                .singleElement()
+                .matches(member ->
+                        member.node().equals(NODE) && member.idle() && member.silenceMillis() >= minSilenceMillis);
+    }
+}

@@ -1,0 +1,145 @@
+package io.spongepool.simulator;
+
+import static io.spongepool.core.common.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
+import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.SimulatedNode;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** After the health check has passed, the loss of one more holder must leave the file readable. */
+class HealthCheckTest {
+    private StatusFixture cluster = new StatusFixture(1, 6);
+    private final SimulatedNode tracker = cluster.nodes.get(0);
+    private final SimulatedNode holder = cluster.nodes.get(1);
+
+    @Test
+    void passesWithinTwoSecondsInHealthyCluster() {
+        cluster.writeFile();
+        assertThat(cluster.waitUntilHealthy(holder, 2)).isEmpty();
+    }
+
+    @Test
+    void waitsForOwnerThatHasNotNoticedRestart() {
+        cluster.writeFile();
+        cluster.network.interceptor = (receiver, message, delivery) -> {
+            if (!(message instanceof PeerMessage.Renew && receiver == holder)) {
+                delivery.run();
+            }
+        };
+        cluster.restartNode(holder);
+        assertThat(cluster.waitUntilHealthy(holder, 8)).isNotEmpty();
+        cluster.network.interceptor = (receiver, message, delivery) -> delivery.run();
+        assertSafeAfterHealthCheck(holder);
+    }
+
+    @Test
+    void waitsForOwnerThatOnlyHoldersKnow() {
+        cluster.writeFile();
+        tracker.blockedPeers = List.of(cluster.owner);
+        cluster.eraseRoster();
+        cluster.restartNode(tracker);
+        assertThat(cluster.waitUntilHealthy(tracker, 200))
+                .contains("n5 owns chunks on other nodes and does not answer");
+        tracker.blockedPeers = List.of();
+        assertSafeAfterHealthCheck(tracker);
+    }
+
+    @Test
+    void restartedTrackerWaitsForMembersThatCannotReachIt() {
+        cluster.writeFile();
+        tracker.blockedPeers = cluster.nodes.subList(1, 6);
+        cluster.restartNode(tracker);
+        assertThat(cluster.waitUntilHealthy(tracker, 200)).anyMatch(obstacle -> obstacle.startsWith("n5 is down"));
+        tracker.blockedPeers = List.of();
+        assertSafeAfterHealthCheck(tracker);
+    }
+
+    @Test
+    void isolatedTrackerWithoutRosterWaitsForRestartPeriod() {
+        cluster.writeFile();
+        tracker.blockedPeers = cluster.nodes.subList(1, 6);
+        cluster.eraseRoster();
+        cluster.restartNode(tracker);
+        assertThat(cluster.waitUntilHealthy(tracker, 31))
+                .containsExactly("The trackers may not have heard from every member yet");
+    }
+
+    @Test
+    void idleMembersThatAreDownDoNotBlock() {
+        cluster.nodes.subList(1, 3).forEach(cluster::killNode);
+        assertThat(cluster.waitUntilHealthy(tracker, 15)).isEmpty();
+    }
+
+    @Test
+    void deadOwnerBlocksUntilItsLeasesExpire() {
+        cluster.writeFile();
+        cluster.killNode(cluster.owner);
+        assertThat(cluster.waitUntilHealthy(tracker, 30)).isNotEmpty();
+        assertThat(cluster.waitUntilHealthy(tracker, 30)).isEmpty();
+    }
+
+    @Test
+    void deadOwnerBesideSilentHolderBlocksUntilDismissed() {
+        cluster.writeFile();
+        List.of(cluster.owner, holder).forEach(cluster::killNode);
+        assertThat(cluster.waitUntilHealthy(tracker, 100))
+                .singleElement()
+                .asString()
+                .contains("spongepool dismiss n5");
+        assertThat(cluster.<String>callCluster(tracker, (admin, callback) -> admin.dismissMember("n5", callback)))
+                .isEqualTo("Dismissed n5");
+        assertThat(cluster.waitUntilHealthy(tracker, 5)).isEmpty();
+    }
+
+    @Test
+    void waitsForNodeThatIsStopping() {
+        holder.execute(core -> core.getAdminService().prepareStop());
+        assertThat(cluster.waitUntilHealthy(tracker, 10)).containsExactly("n1 is stopping");
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, 150);
+    }
+
+    /** Some nodes ignore health requests, as those of peer protocol 1 do, and some links are cut for a while. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void isSafeThroughPartitionsInPartlyUpgradedCluster(long seed) {
+        cluster = new StatusFixture(seed, 6);
+        cluster.writeFile();
+        EventQueue queue = cluster.queue;
+        SimulatedNode restarted = cluster.nodes.get(queue.random.nextInt(5));
+        List<SimulatedNode> oldNodes = cluster.nodes.stream()
+                .filter(node -> node != restarted && queue.drawBoolean(0.4))
+                .toList();
+        cluster.network.interceptor = (receiver, message, delivery) -> {
+            if (!(message instanceof PeerMessage.HealthRequest && oldNodes.contains(receiver))) {
+                delivery.run();
+            }
+        };
+        restarted.blockedPeers = cluster.nodes.stream()
+                .filter(node -> node != restarted && queue.drawBoolean(0.5))
+                .toList();
+        queue.schedule(queue.random.nextLong(30 * SECOND), () -> restarted.blockedPeers = List.of());
+        if (queue.drawBoolean(0.5)) {
+            cluster.eraseRoster();
+        }
+        cluster.restartNode(restarted);
+        assertSafeAfterHealthCheck(restarted);
+    }
+
+    private void assertSafeAfterHealthCheck(SimulatedNode restarted) {
+        assertThat(cluster.waitUntilHealthy(restarted, 120)).isEmpty();
+        assertThat(cluster.owner.getStatus().get(Metric.DEGRADED_STRIPES)).isZero();
+        cluster.killNode(cluster.nodes.get((cluster.nodes.indexOf(restarted) + 1) % 5));
+        cluster.readFile();
+        assertThat(cluster.failures).isEmpty();
+    }
+}
