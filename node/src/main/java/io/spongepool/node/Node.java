@@ -30,6 +30,7 @@ import io.spongepool.node.peer.PeerNetwork;
 import io.spongepool.node.peer.PeerSettings;
 import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.security.Credentials;
+import io.spongepool.node.selftest.SelfTest;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.disk.DirectDiskStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
@@ -127,6 +128,14 @@ final class Node {
                     nodeCore.changeIdentity(self);
                     network.changeIdentity(self);
                 }));
+        SelfTest selfTest = new SelfTest(
+                nodeCore.getSpillService(),
+                localMemory,
+                metadataLog,
+                config.get(Settings.NODE_SOCKET),
+                network.getEcho(),
+                allocator,
+                core);
         network.start(nodeCore.getPeerListener());
         HostStatus hostStatus = new HostStatus(
                 network::getMetrics, disk::listFailedDirectories, credentials == null ? null : credentials.getExpiry());
@@ -139,7 +148,7 @@ final class Node {
         }
         registerResource(LocalServer.start(
                 ComponentSettings.createLocalSettings(config),
-                nodeCore.getSpillService(),
+                selfTest.getSpillService(),
                 new NodeAdminHandler(admin, core, status, poolLimit),
                 allocator,
                 core));
@@ -147,6 +156,8 @@ final class Node {
                 memoryFiles,
                 List.of(() -> lock.ensureLocked(memoryDirectory), identity::restoreFile, pidFile::restoreFile));
         addProblemSource(fileKeeper::listProblems);
+        addProblemSource(selfTest::listProblems);
+        registerResource(selfTest).start();
         new IdleHeapTrimmer(core, admin).scheduleCheck();
     }
 

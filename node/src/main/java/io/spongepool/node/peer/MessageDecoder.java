@@ -22,6 +22,7 @@ import io.spongepool.core.status.SessionStatus;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -213,6 +214,12 @@ final class MessageDecoder {
 
     private boolean readBoolean() {
         return requireBytes(1).readBoolean();
+    }
+
+    ByteBuffer readRemainingBytes() {
+        ByteBuffer bytes = ByteBuffer.allocate(frame.body().readableBytes());
+        frame.body().readBytes(bytes);
+        return bytes.flip();
     }
 
     long readLong() {

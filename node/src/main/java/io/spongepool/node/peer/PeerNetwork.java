@@ -89,6 +89,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
         router.failAllRoutes(new IOException("This node has changed its address to " + self.address()));
     }
 
+    public PeerEcho getEcho() {
+        return connector.routing.echo;
+    }
+
     /** Returns the reason why the last peer that tried could not connect to this node. */
     public Optional<Problem> findReachabilityProblem() {
         return context.reachability.findProblem();

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The body of a {@link FrameType#ROUTING} frame. The transport handles it; the state machines never see it. */
@@ -18,7 +19,9 @@ sealed interface RoutingMessage {
         LOOKUP_REPLY,
         DIAL_REQUEST,
         DIAL_REPLY,
-        ADDRESS_CONFLICT
+        ADDRESS_CONFLICT,
+        ECHO_REQUEST,
+        ECHO_REPLY
     }
 
     /** Completes the handshake. {@code instanceId} is random for each process, and never 0. */
@@ -37,6 +40,12 @@ sealed interface RoutingMessage {
 
     /** Tells the receiver that another live node advertises {@code address}. */
     record AddressConflict(String address) implements RoutingMessage {}
+
+    /** Asks the receiver to store {@code content} and read it back. */
+    record EchoRequest(long requestId, ByteBuffer content) implements RoutingMessage {}
+
+    /** {@code error} is empty after a success. */
+    record EchoReply(long requestId, String error, ByteBuffer content) implements RoutingMessage {}
 
     default Frame encodeFrame() {
         ByteBuf body = Unpooled.buffer(64);
@@ -57,6 +66,14 @@ sealed interface RoutingMessage {
         } else if (this instanceof DialReply reply) {
             encoder.writeEnum(Kind.DIAL_REPLY);
             encoder.writeString(reply.error());
+        } else if (this instanceof EchoRequest request) {
+            encoder.writeEnum(Kind.ECHO_REQUEST);
+            body.writeLong(request.requestId()).writeBytes(request.content().duplicate());
+        } else if (this instanceof EchoReply reply) {
+            encoder.writeEnum(Kind.ECHO_REPLY);
+            body.writeLong(reply.requestId());
+            encoder.writeString(reply.error());
+            body.writeBytes(reply.content().duplicate());
         } else {
             encoder.writeEnum(Kind.ADDRESS_CONFLICT);
             encoder.writeString(((AddressConflict) this).address());
@@ -73,6 +90,9 @@ sealed interface RoutingMessage {
                     case DIAL_REQUEST -> new DialRequest();
                     case DIAL_REPLY -> new DialReply(decoder.readString());
                     case ADDRESS_CONFLICT -> new AddressConflict(decoder.readString());
+                    case ECHO_REQUEST -> new EchoRequest(decoder.readLong(), decoder.readRemainingBytes());
+                    case ECHO_REPLY ->
+                        new EchoReply(decoder.readLong(), decoder.readString(), decoder.readRemainingBytes());
                 });
     }
 

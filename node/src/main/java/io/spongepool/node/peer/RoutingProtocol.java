@@ -21,6 +21,8 @@ final class RoutingProtocol {
 
     private static final int LIVENESS_TIMEOUT_SECONDS = 5;
 
+    final PeerEcho echo;
+
     private final PeerContext context;
     private final Router router;
     private final ObjLongConsumer<Route> dialer;
@@ -32,6 +34,7 @@ final class RoutingProtocol {
         this.router = router;
         this.dialer = dialer;
         this.dispatcher = dispatcher;
+        echo = new PeerEcho(router);
     }
 
     /** Lists {@code localIpAddress}, that of the connection, first. */
@@ -91,6 +94,10 @@ final class RoutingProtocol {
             } else {
                 context.reachability.recordFailure(peer.node().address(), reply.error());
             }
+        } else if (message instanceof RoutingMessage.EchoRequest request) {
+            echo.onRequest(route, request);
+        } else if (message instanceof RoutingMessage.EchoReply reply) {
+            echo.onReply(reply);
         } else if (message instanceof RoutingMessage.AddressConflict conflict) {
             InetAddress ipAddress = createIntroduction(localIpAddress).ipAddresses().stream()
                     .findFirst()
