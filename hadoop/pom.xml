@@ -56,6 +56,20 @@
     </dependency>
     <dependency>
       <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-adapter</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
       <artifactId>spongepool-cluster</artifactId>
       <scope>test</scope>
     </dependency>
@@ -138,6 +152,8 @@
         </executions>
         <configuration>
           <systemPropertyVariables>
+            <maven.home>${maven.home}</maven.home>
+            <maven.mode>offline=${settings.offline}</maven.mode>
             <adapter.jar>${project.build.directory}/${project.build.finalName}-all.jar</adapter.jar>
           </systemPropertyVariables>
         </configuration>

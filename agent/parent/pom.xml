@@ -32,6 +32,20 @@
     </dependency>
     <dependency>
       <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-adapter</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
       <artifactId>spongepool-cluster</artifactId>
       <scope>test</scope>
     </dependency>
@@ -96,6 +110,8 @@
         </executions>
         <configuration>
           <systemPropertyVariables>
+            <maven.home>${maven.home}</maven.home>
+            <maven.mode>offline=${settings.offline}</maven.mode>
             <agent.jar>${project.build.directory}/${project.build.finalName}-all.jar</agent.jar>
           </systemPropertyVariables>
         </configuration>

@@ -180,7 +180,7 @@ public final class StoredFile {
 
     private OutputStream openDestination() throws IOException {
         if (destination == null) {
-            destination = head == null ? tail : head.openOutputStream();
+            destination = head == null ? tail : head.openOutputStream(tail);
         }
         return destination;
     }

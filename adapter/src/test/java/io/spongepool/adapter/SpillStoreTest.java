@@ -14,14 +14,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs against one real node, which refuses writes beyond about 48 MiB. */
 class SpillStoreTest {
@@ -64,6 +67,67 @@ class SpillStoreTest {
                     .doesNotContainKey(expectsPool ? FALLBACK_TASKS : SPILLED_BYTES);
         }
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void continuesRefusedFileAndLaterFilesOnLocalDisk() throws IOException {
+        try (SpillStore store = createStore(0)) {
+            StoredFile refused = writeFile(store, "refused", CONTENT.length);
+            StoredFile later = writeFile(store, "later", 2 << 20);
+            assertThat(refused.getLocalBytes()).isBetween(1L, CONTENT.length - 1L);
+            assertThat(later.getLocalBytes()).isEqualTo(2 << 20);
+            assertThat(store.tryCreateFile("stock", this::allocateFile)).isEmpty();
+            verifyContent(refused, CONTENT.length);
+            verifyContent(later, 2 << 20);
+            assertThat(publishCounters(store))
+                    .containsEntry(FALLBACK_TASKS, 1L)
+                    .containsEntry(SPILLED_BYTES, CONTENT.length - refused.getLocalBytes());
+            assertThat(store.getFailureRecord().hasFailed()).isFalse();
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    /** As Spark's partition files are. The client takes one stream's buffers while another is being written. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40, 300})
+    void continuesInterleavedFilesAfterRefusal(int fileCount) throws IOException {
+        int length = CONTENT.length / fileCount;
+        try (SpillStore store = createStore(0)) {
+            List<StoredFile> files = IntStream.range(0, fileCount)
+                    .mapToObj(index -> store.createFile("run" + index, this::allocateFile))
+                    .toList();
+            while (files.stream().anyMatch(file -> file.getLength() < length)) {
+                for (StoredFile file : files) {
+                    appendRandomRange(file, file.getOutputStream(), length);
+                }
+            }
+            for (StoredFile file : files) {
+                file.getOutputStream().close();
+                verifyContent(file, length);
+            }
+            assertThat(publishCounters(store)).containsEntry(FALLBACK_TASKS, 1L);
+        }
+    }
+
+    @Test
+    void usesLocalDiskWhileAnotherTaskFillsThePool() throws IOException {
+        try (SpillStore other = createStore(0);
+                SpillStore store = createStore(0)) {
+            writeFile(other, "other", CONTENT.length);
+            for (int length : new int[] {0, 1, 100_000, 500_000, 9 << 20}) {
+                verifyContent(writeFile(store, "run" + length, length), length);
+            }
+            assertThat(store.getFailureRecord().hasFailed()).isFalse();
+        }
+    }
+
+    @Test
+    void recordsFailureIfTheLocalDiskAlsoRefuses() {
+        try (SpillStore store = createStore(0)) {
+            assertThatThrownBy(() -> writeFile(store, "absent/run", CONTENT.length))
+                    .hasMessageContaining("could not write spill file absent/run");
+            assertThat(store.getFailureRecord().hasFailed()).isTrue();
+        }
     }
 
     @Test
@@ -181,9 +245,9 @@ class SpillStoreTest {
             }
             assertThat(input.read()).isEqualTo(-1);
         }
-        for (int index = 0; index < 20; index++) {
+        for (int index = 0; index < Math.min(20, length); index++) {
             try (StoredInputStream input = file.openInputStream()) {
-                input.seek(random.nextInt(length));
+                input.seek(random.nextInt(Math.max(1, length - 1)));
                 verifyNextRange(input, length);
             }
         }

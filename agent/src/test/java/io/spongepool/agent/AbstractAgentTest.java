@@ -98,6 +98,21 @@ public abstract class AbstractAgentTest {
     }
 
     @Test
+    protected void continuesAttemptWhenTheClusterIsFull() throws IOException {
+        try (LocalCluster smallCluster = startSmallCluster();
+                JobProcess job = startBarrierJob(getAgentOptions(smallCluster.getNode(0)))) {
+            job.waitForBarrier();
+            assertThat(smallCluster.getNode(0).getMetric("FILES")).isPositive();
+            assertThat(job.findFiles(getLocalSpillPrefix())).isNotEmpty();
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+            assertThat(job.findLogLines("the node refused a write")).hasSize(1);
+            assertThat(job.findLogLines("Spongepool could not")).isEmpty();
+        }
+    }
+
+    @Test
     protected void usesLocalDiskWithoutNode() throws IOException {
         getOwner().kill();
         verifyFallbackToLocalDisk("Spongepool is unavailable");
@@ -110,7 +125,7 @@ public abstract class AbstractAgentTest {
         assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isZero();
     }
 
-    private void verifyFallbackToLocalDisk(String expectedWarning) throws IOException {
+    protected final void verifyFallbackToLocalDisk(String expectedWarning) throws IOException {
         try (JobProcess job = startBarrierJob(getAgentOptions())) {
             job.waitForBarrier();
             assertThat(job.findFiles(getLocalSpillPrefix())).isNotEmpty();
@@ -128,6 +143,15 @@ public abstract class AbstractAgentTest {
             assertThat(findFullestLender().getMetric("LENT_BYTES")).isPositive();
         }
         assertClusterIsEmpty();
+    }
+
+    protected final LocalCluster startSmallCluster() throws IOException {
+        return LocalCluster.builder(createJobDirectory().resolve("cluster"))
+                .nodeCount(1)
+                .memoryBytes(16L << 20)
+                .diskBytes(16L << 20)
+                .setting("staging.size", "16m")
+                .start();
     }
 
     protected final Path createJobDirectory() throws IOException {
@@ -221,7 +245,7 @@ public abstract class AbstractAgentTest {
         throw new FileNotFoundException(name + " is in none of the engine's jars");
     }
 
-    private Path getPatchDirectory() {
+    protected final Path getPatchDirectory() {
         return directory.resolve("patch");
     }
 

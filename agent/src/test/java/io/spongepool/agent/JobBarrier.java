@@ -3,6 +3,7 @@ package io.spongepool.agent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -12,9 +13,9 @@ public final class JobBarrier {
 
     /** Called in the job's JVM. */
     public static void awaitRelease(String directory) throws IOException {
-        Files.write(Path.of(directory, "barrier-reached"), new byte[0]);
+        Files.write(Paths.get(directory, "barrier-reached"), new byte[0]);
         long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(5);
-        while (!Files.exists(Path.of(directory, "barrier-released"))) {
+        while (!Files.exists(Paths.get(directory, "barrier-released"))) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IOException("The barrier in " + directory + " was not released within 5 minutes");
             }

@@ -21,8 +21,12 @@ public final class JobProcess implements AutoCloseable {
 
     /** Starts {@code java} with the builder's command as its arguments. */
     public JobProcess(Path directory, ProcessBuilder builder) throws IOException {
+        this(directory, builder, Path.of(System.getProperty("java.home")));
+    }
+
+    public JobProcess(Path directory, ProcessBuilder builder, Path javaHome) throws IOException {
         this.directory = directory;
-        builder.command().add(0, System.getProperty("java.home") + "/bin/java");
+        builder.command().add(0, javaHome + "/bin/java");
         this.process = builder.directory(directory.toFile())
                 .redirectOutput(directory.resolve("stdout").toFile())
                 .redirectError(directory.resolve("stderr").toFile())

@@ -2,7 +2,7 @@ package io.spongepool.agent;
 
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 
 /** Incompressible row contents, and a digest that depends on their order. */
 public final class Payloads {
@@ -20,7 +20,7 @@ public final class Payloads {
     }
 
     public static long updateDigest(long digest, byte[] payload) {
-        CRC32C checksum = new CRC32C();
+        CRC32 checksum = new CRC32();
         checksum.update(payload);
         return 31 * digest + checksum.getValue();
     }

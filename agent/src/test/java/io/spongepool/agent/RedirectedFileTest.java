@@ -79,6 +79,15 @@ class RedirectedFileTest {
         }
     }
 
+    @Test
+    void keepsContentOfDeferredFileThatExceedsCapacity() throws IOException {
+        try (SpillStore store = createStore()) {
+            verifyDeferredFile(store, DeferredFile.TASK_THRESHOLD_BYTES, 110_000, true);
+            assertThat(store.getFailureRecord().hasFailed()).isFalse();
+        }
+        assertThat(directory.toFile().list()).containsExactly("cluster");
+    }
+
     private void verifyDeferredFile(SpillStore store, long initialTaskBytes, int payloadCount, boolean expectsMigration)
             throws IOException {
         File file = new DeferredFile(getLocalFile(), store, new AtomicLong(initialTaskBytes));

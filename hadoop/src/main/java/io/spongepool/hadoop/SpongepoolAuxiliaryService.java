@@ -8,6 +8,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.yarn.server.api.ApplicationInitializationContext;
 import org.apache.hadoop.yarn.server.api.ApplicationTerminationContext;
 import org.apache.hadoop.yarn.server.api.AuxiliaryService;
@@ -42,23 +43,44 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
     }
 
     @Override
+    protected void serviceInit(Configuration configuration) throws Exception {
+        String mismatch = TaskAttempt.findVersionMismatch();
+        if (mismatch != null) {
+            LOG.warn("The Spongepool service is disabled, because {}", mismatch);
+            // The executor then discards every request.
+            executor.shutdown();
+        }
+        super.serviceInit(configuration);
+    }
+
+    @Override
     public void initializeContainer(ContainerInitializationContext context) {
-        String containerId = context.getContainerId().toString();
-        long memoryBytes = context.getResource().getMemorySize() << 20;
-        executor.execute(() -> sendRequest(admin -> admin.reserveMemory(containerId, memoryBytes)));
+        executor.execute(() -> {
+            if (new AnnouncedContainers(getRecoveryPath()).addContainer(context.getContainerId())) {
+                long memoryBytes = context.getResource().getMemorySize() << 20;
+                sendRequest(
+                        admin -> admin.reserveMemory(context.getContainerId().toString(), memoryBytes));
+            }
+        });
     }
 
     @Override
     public void stopContainer(ContainerTerminationContext context) {
-        String containerId = context.getContainerId().toString();
-        executor.execute(() -> sendRequest(admin -> admin.closeContainerSessions(containerId)));
+        executor.execute(() -> {
+            sendRequest(admin ->
+                    admin.closeContainerSessions(context.getContainerId().toString()));
+            new AnnouncedContainers(getRecoveryPath()).removeContainer(context.getContainerId());
+        });
     }
 
     @Override
     public void initializeApplication(ApplicationInitializationContext context) {}
 
     @Override
-    public void stopApplication(ApplicationTerminationContext context) {}
+    public void stopApplication(ApplicationTerminationContext context) {
+        executor.execute(
+                () -> new AnnouncedContainers(getRecoveryPath()).removeApplication(context.getApplicationId()));
+    }
 
     @Override
     public ByteBuffer getMetaData() {

@@ -8,6 +8,7 @@ import io.spongepool.client.SpillFile;
 import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -42,6 +43,9 @@ class AuxiliaryServiceTest {
     /** The node on the NodeManager's machine. */
     private static LocalNode worker;
 
+    private static String[] daemonOptions;
+    private static Path markerDirectory;
+
     @TempDir
     Path directory;
 
@@ -51,10 +55,37 @@ class AuxiliaryServiceTest {
         cluster = Fixtures.configureCluster(sharedDirectory).start();
         worker = cluster.getNode(1);
         yarn = new YarnCluster(sharedDirectory.resolve("yarn"));
-        yarn.startDaemons(
-                List.of(worker.getSocket()),
-                "-Dyarn.nodemanager.resource.memory-mb=" + 4 * LARGER_THAN_MACHINE.getMemorySize(),
-                "-Dyarn.nodemanager.pmem-check-enabled=false");
+        daemonOptions = new String[] {
+            "-Dyarn.nodemanager.resource.memory-mb=" + 4 * LARGER_THAN_MACHINE.getMemorySize(),
+            "-Dyarn.nodemanager.pmem-check-enabled=false",
+            "-Dyarn.nodemanager.recovery.enabled=true",
+            "-Dyarn.nodemanager.recovery.dir=" + sharedDirectory.resolve("recovery")
+        };
+        markerDirectory = sharedDirectory.resolve("recovery/nm-aux-services/spongepool");
+        yarn.startDaemons(List.of(worker.getSocket()), daemonOptions);
+    }
+
+    @Test
+    void reservesNoMemoryForRecoveredContainer() throws Exception {
+        Path largeContainerMarker = startContainer(LARGER_THAN_MACHINE, "true");
+        await().atMost(Duration.ofSeconds(30)).until(() -> worker.getMetric("POOL_LIMIT_BYTES") == 0);
+        // The node forgets the reservation, as it does after 30 seconds.
+        worker.restart();
+        yarn.restartNodeManager(worker.getSocket(), daemonOptions);
+        // The service handles this container after the recovered one.
+        Path smallContainerMarker = startContainer(SMALL, "true");
+        await().during(Duration.ofSeconds(2))
+                .atMost(Duration.ofSeconds(10))
+                .until(() -> worker.getMetric("POOL_LIMIT_BYTES") > 0);
+
+        List<File> applicationDirectories = List.of(markerDirectory.toFile().listFiles());
+        Files.delete(largeContainerMarker);
+        Files.delete(smallContainerMarker);
+        await().atMost(HadoopProcess.TIMEOUT)
+                .until(() -> applicationDirectories.stream()
+                                .filter(file -> !file.exists())
+                                .count()
+                        >= 2);
     }
 
     @Test

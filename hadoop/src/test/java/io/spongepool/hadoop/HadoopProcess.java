@@ -31,7 +31,7 @@ public final class HadoopProcess implements AutoCloseable {
 
     public static final String TEST_CLASS_PATH = STOCK_CLASS_PATH + ":" + ADAPTER_JAR;
     public static final String JVM_OPTIONS =
-            "-Xmx400m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData --add-opens=java.base/java.lang=ALL-UNNAMED";
+            "-XX:+IgnoreUnrecognizedVMOptions -Xmx400m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData --add-opens=java.base/java.lang=ALL-UNNAMED";
 
     private final Process process;
     private final Path logFile;
@@ -39,8 +39,19 @@ public final class HadoopProcess implements AutoCloseable {
     public HadoopProcess(
             List<String> commandPrefix, String classPath, String mainClass, List<String> arguments, Path logFile)
             throws IOException {
+        this(commandPrefix, Commands.getJdkTool("java"), classPath, mainClass, arguments, logFile);
+    }
+
+    HadoopProcess(
+            List<String> commandPrefix,
+            String javaCommand,
+            String classPath,
+            String mainClass,
+            List<String> arguments,
+            Path logFile)
+            throws IOException {
         List<String> command = new ArrayList<>(commandPrefix);
-        command.add(Commands.getJdkTool("java"));
+        command.add(javaCommand);
         command.addAll(List.of(JVM_OPTIONS.split(" ")));
         command.add("-Djava.io.tmpdir=" + logFile.getParent());
         command.addAll(List.of("-cp", classPath, mainClass));
@@ -87,6 +98,11 @@ public final class HadoopProcess implements AutoCloseable {
         return matcher.find(log.lastIndexOf(heading)) ? Long.parseLong(matcher.group(1)) : 0;
     }
 
+    /** Kills the process and leaves its descendants running. */
+    void killProcess() {
+        process.destroyForcibly().onExit().join();
+    }
+
     @Override
     public void close() {
         // The id of a process that has exited may have been reused.
@@ -94,7 +110,7 @@ public final class HadoopProcess implements AutoCloseable {
             return;
         }
         List<ProcessHandle> descendants = process.descendants().toList();
-        process.destroyForcibly().onExit().join();
+        killProcess();
         descendants.forEach(ProcessHandle::destroyForcibly);
     }
 }

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs on Hadoop's local runner, each in its own JVM, against real node processes. */
 class LocalJobTest {
@@ -220,19 +221,23 @@ class LocalJobTest {
     }
 
     @Test
+    void runsAsStockOnUnknownHadoopVersion() throws Exception {
+        Path patchDirectory = Files.createDirectory(directory.resolve("patch"));
+        Files.writeString(patchDirectory.resolve("common-version-info.properties"), "version=4.0.0");
+        classPath = patchDirectory + ":" + classPath;
+        corpus = Corpus.generateSkewed(directory.resolve("input"), 4000);
+        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN);
+
+        assertThat(job.readLog().lines().filter(line -> line.contains("Hadoop 4.0.0 is not one of the known versions")))
+                .as("one warning for each task")
+                .hasSize(2);
+        assertThat(job.getCounter(SPILLED_BYTES)).isZero();
+    }
+
+    @Test
     void spillsWhenTheLocalDiskIsFull() throws Exception {
-        Fixtures.assumeUserNamespaces();
         // The file system has room for the 50 MiB of map output, and for no run.
-        Path localDirectory = Files.createDirectory(directory.resolve("small"));
-        commandPrefix = List.of(
-                "unshare",
-                "--map-root-user",
-                "--mount",
-                "sh",
-                "-c",
-                "mount -t tmpfs -o size=53m tmpfs \"$0\" && exec \"$@\"",
-                localDirectory.toString());
-        String smallDisk = "-Dmapreduce.cluster.local.dir=" + localDirectory;
+        String smallDisk = mountLocalDisk(53);
 
         HadoopProcess stockReducer = startJob(smallDisk, MAP_PLUGIN);
         stockReducer.waitForExit(1);
@@ -295,33 +300,61 @@ class LocalJobTest {
         }
     }
 
-    @Test
-    void failsAttemptWhenTheClusterIsFull() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesAttemptsWhenTheClusterIsFull(boolean isEncrypted) throws Exception {
         try (LocalCluster cluster = startSmallCluster()) {
-            HadoopProcess job = startJob(REDUCE_PLUGIN);
+            HadoopProcess job = runJob(
+                    REDUCE_PLUGIN,
+                    MAP_PLUGIN,
+                    MULTI_PASS_MERGE,
+                    "-Dmapreduce.job.encrypted-intermediate-data=" + isEncrypted);
 
-            job.waitForExit(1);
-            assertThat(job.readLog()).contains("Cannot write spill map_", "CapacityExceededException");
+            assertThat(job.readLog()).contains("the node refused a write");
+            assertThat(job.getCounter(FALLBACK_TASKS)).isPositive();
+            assertThat(job.getCounter(SPILLED_BYTES)).isPositive();
+            assertThat(getDiskSpillBytes(job)).isGreaterThan(20 * MIB);
+            try (var paths = Files.walk(directory.resolve("mapred"))) {
+                assertThat(paths)
+                        .noneMatch(path -> path.getFileName().toString().startsWith("spongepool-"));
+            }
             Fixtures.waitUntilEmpty(cluster);
         }
     }
 
     @Test
     void failsAttemptWhenMapperIgnoresWriteFailure() throws Exception {
-        // The mapper's own thread spills both records. The first exceeds the node's capacity and the client's buffers,
-        // so it fails before Hadoop counts its run. The second then replaces that run, and fits.
+        // The mapper's own thread spills both records. The first exceeds the capacity of the node and of the local
+        // disk, so it fails before Hadoop counts its run. The second then replaces that run, and fits.
         corpus = Corpus.writeFiles(
                 directory.resolve("input"), List.of(List.of("x".repeat(44 << 20), "y".repeat(1 << 20))));
+        String smallDisk = mountLocalDisk(8);
         try (LocalCluster cluster = startSmallCluster()) {
             HadoopProcess job = startJob(
                     MAP_PLUGIN,
+                    smallDisk,
                     "-Dmapreduce.input.fileinputformat.split.minsize=" + 64 * MIB,
                     "-D" + WordCountJob.IGNORE_EXCEPTIONS + "=true");
 
             job.waitForExit(1);
-            assertThat(job.readLog()).contains("Cannot write spill spill0.out", "CapacityExceededException");
+            assertThat(job.readLog()).contains("Cannot write spill spill0.out", "No space left on device");
             Fixtures.waitUntilEmpty(cluster);
         }
+    }
+
+    /** Gives later jobs a file system of {@code sizeMib}, and returns the option that makes it their local directory. */
+    private String mountLocalDisk(int sizeMib) throws IOException, InterruptedException {
+        Fixtures.assumeUserNamespaces();
+        Path localDirectory = Files.createDirectory(directory.resolve("small"));
+        commandPrefix = List.of(
+                "unshare",
+                "--map-root-user",
+                "--mount",
+                "sh",
+                "-c",
+                "mount -t tmpfs -o size=" + sizeMib + "m tmpfs \"$0\" && exec \"$@\"",
+                localDirectory.toString());
+        return "-Dmapreduce.cluster.local.dir=" + localDirectory;
     }
 
     /** Starts one node with 8 MiB of disk and no pool, and selects it for later jobs. */

@@ -22,10 +22,20 @@ import org.apache.hadoop.yarn.server.resourcemanager.ResourceManager;
  */
 public final class YarnCluster implements AutoCloseable {
     private final Path directory;
+    private final Path javaHome;
+    private final String hadoopClassPath;
     private final Process namespaceHolder;
+    private final List<HadoopProcess> nodeManagers = new ArrayList<>();
     private final List<HadoopProcess> processes = new ArrayList<>();
 
     public YarnCluster(Path directory) throws IOException {
+        this(directory, Path.of(System.getProperty("java.home")), HadoopProcess.STOCK_CLASS_PATH);
+    }
+
+    /** Daemons, clients and containers all run on {@code javaHome} and the Hadoop in {@code hadoopClassPath}. */
+    public YarnCluster(Path directory, Path javaHome, String hadoopClassPath) throws IOException {
+        this.javaHome = javaHome;
+        this.hadoopClassPath = hadoopClassPath;
         this.directory = Files.createDirectories(directory);
         this.namespaceHolder = new ProcessBuilder(
                         "unshare",
@@ -66,24 +76,39 @@ public final class YarnCluster implements AutoCloseable {
         String attributeStore = "-Dyarn.node-attribute.fs-store.root-dir=" + directory.resolve("node-attributes");
         HadoopProcess resourceManager =
                 startProcess(ResourceManager.class, concatenateOptions(options, attributeStore));
-        List<HadoopProcess> nodeManagers = new ArrayList<>();
         for (int index = 0; index < sockets.size(); index++) {
-            nodeManagers.add(startProcess(
-                    NodeManager.class,
-                    concatenateOptions(
-                            options,
-                            "-Dyarn.nodemanager.address=localhost:" + (9100 + index),
-                            "-Dyarn.nodemanager.localizer.address=localhost:" + (9200 + index),
-                            "-Dyarn.nodemanager.webapp.address=localhost:" + (9300 + index),
-                            "-Dmapreduce.shuffle.port=" + (9400 + index),
-                            "-Dyarn.nodemanager.local-dirs=" + directory.resolve("local-" + index),
-                            "-Dyarn.nodemanager.log-dirs=" + directory.resolve("logs-" + index)),
-                    "SPONGEPOOL_SOCKET=" + sockets.get(index)));
+            nodeManagers.add(startNodeManager(index, sockets.get(index), options));
         }
         resourceManager.waitUntil(() -> resourceManager.readLog().contains("Transitioned to active state"));
         for (HadoopProcess nodeManager : nodeManagers) {
             nodeManager.waitUntil(() -> nodeManager.readLog().contains("Registered with ResourceManager"));
         }
+    }
+
+    HadoopProcess getNodeManager(int index) {
+        return nodeManagers.get(index);
+    }
+
+    /** Kills the first NodeManager without its containers, and starts it with {@code options}. */
+    void restartNodeManager(Path socket, String... options) throws Exception {
+        nodeManagers.get(0).killProcess();
+        HadoopProcess nodeManager = startNodeManager(0, socket, options);
+        nodeManagers.set(0, nodeManager);
+        nodeManager.waitUntil(() -> nodeManager.readLog().contains("Registered with ResourceManager"));
+    }
+
+    private HadoopProcess startNodeManager(int index, Path socket, String... options) throws IOException {
+        return startProcess(
+                NodeManager.class,
+                concatenateOptions(
+                        options,
+                        "-Dyarn.nodemanager.address=localhost:" + (9100 + index),
+                        "-Dyarn.nodemanager.localizer.address=localhost:" + (9200 + index),
+                        "-Dyarn.nodemanager.webapp.address=localhost:" + (9300 + index),
+                        "-Dmapreduce.shuffle.port=" + (9400 + index),
+                        "-Dyarn.nodemanager.local-dirs=" + directory.resolve("local-" + index),
+                        "-Dyarn.nodemanager.log-dirs=" + directory.resolve("logs-" + index)),
+                "SPONGEPOOL_SOCKET=" + socket);
     }
 
     public HadoopProcess runTool(Class<?> mainClass, String... arguments) throws Exception {
@@ -102,11 +127,12 @@ public final class YarnCluster implements AutoCloseable {
                 "--net",
                 "--uts",
                 "env",
-                "JAVA_HOME=" + System.getProperty("java.home"),
+                "JAVA_HOME=" + javaHome,
                 "HADOOP_HOME=" + directory));
         prefix.addAll(List.of(environment));
         Path logFile = directory.resolve(mainClass.getSimpleName() + "-" + processes.size() + ".log");
-        HadoopProcess process = new HadoopProcess(prefix, getClassPath(), mainClass.getName(), arguments, logFile);
+        HadoopProcess process = new HadoopProcess(
+                prefix, javaHome + "/bin/java", getClassPath(), mainClass.getName(), arguments, logFile);
         processes.add(process);
         return process;
     }
@@ -119,7 +145,7 @@ public final class YarnCluster implements AutoCloseable {
 
     /** Returns the class path of a worker on which the adapter is not installed. */
     public String getStockClassPath() {
-        return directory + ":" + HadoopProcess.STOCK_CLASS_PATH;
+        return directory + ":" + hadoopClassPath;
     }
 
     private String getClassPath() {

@@ -3,15 +3,20 @@ package io.spongepool.pig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.agent.AbstractAgentTest;
+import io.spongepool.agent.JobCompiler;
 import io.spongepool.agent.JobProcess;
 import io.spongepool.agent.Payloads;
+import io.spongepool.client.testing.TestJdks;
 import io.spongepool.node.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PigTest extends AbstractAgentTest {
     private static final int ROW_COUNT = 80_000;
@@ -35,6 +40,34 @@ class PigTest extends AbstractAgentTest {
             assertThat(job.findLogLines("Spongepool is")).isEmpty();
             assertClusterIsEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = 8)
+    void runsOnOldestJava(int javaVersion) throws IOException {
+        Path javaHome = TestJdks.getHome(javaVersion);
+        Path directory = createJobDirectory();
+        Path classes = JobCompiler.compileJob(
+                directory, readEngineJars(), SkewedGroupJob.class, DigestFunction.class, PayloadFunction.class);
+        List<String> arguments = new ArrayList<>(getAgentOptions());
+        arguments.addAll(List.of("-cp", classes + ":" + getJobClassPath() + ":" + String.join(":", readEngineJars())));
+        arguments.addAll(listJvmOptions(directory));
+        arguments.addAll(List.of(SkewedGroupJob.class.getName(), ".", Integer.toString(ROW_COUNT), "0", "100"));
+        try (JobProcess job = new JobProcess(directory, new ProcessBuilder(arguments), javaHome)) {
+            assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+            long storedBytes = verifyStoredBytes(job);
+            assertThat(storedBytes).isGreaterThan(2L * ROW_COUNT * Payloads.ROW_BYTES);
+            assertThat(job.findLogLines("SPILLED_BYTES=" + storedBytes))
+                    .as("the task's counter")
+                    .isNotEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {11, 21})
+    @Tag("long")
+    void runsOnLaterJava(int javaVersion) throws IOException {
+        runsOnOldestJava(javaVersion);
     }
 
     @Test
@@ -79,25 +112,32 @@ class PigTest extends AbstractAgentTest {
 
     /** The bag's runs fit in the cluster, but their merged copy does not. */
     @Test
-    void commitsNothingIfFunctionIgnoresFailedMerge() throws IOException {
+    void continuesRefusedMergeOnLocalDisk() throws IOException {
         try (LocalCluster smallCluster = startSmallCluster();
                 JobProcess job = startJob(getAgentOptions(smallCluster.getNode(0)), IgnoredFailureJob.class, "28000")) {
             job.releaseBarrier();
-
-            assertOnlyLaterQueryCommits(job, "Spongepool could not write spill file");
+            assertThat(job.waitForResults()).containsExactly("COMPLETED [28000]", "COMPLETED [1]");
+            assertThat(job.findLogLines("the node refused a write")).hasSize(1);
         }
     }
 
+    /** As above, and the rest of the copy cannot be written to local disk either. */
     @Test
-    void continuesOnLocalDiskWhenTheClusterIsFull() throws IOException {
+    void commitsNothingIfFunctionIgnoresFailedMerge() throws IOException {
+        Path bagDirectory = createJobDirectory();
         try (LocalCluster smallCluster = startSmallCluster();
-                JobProcess job = startJob(getAgentOptions(smallCluster.getNode(0)), CovarianceJob.class, ".")) {
+                JobProcess job = startJob(
+                        List.of(getAgentOptions(smallCluster.getNode(0)).get(0), "-Djava.io.tmpdir=" + bagDirectory),
+                        IgnoredFailureJob.class,
+                        "28000")) {
             job.waitForBarrier();
-            assertThat(smallCluster.getNode(0).getMetric("FILES")).isPositive();
-            assertThat(job.findFiles(getLocalSpillPrefix())).isNotEmpty();
+            Path movedDirectory = Files.move(bagDirectory, bagDirectory.resolveSibling("moved"));
+            Files.createFile(bagDirectory);
             job.releaseBarrier();
-
-            assertThat(job.waitForResults()).containsExactly("{(var0,var1,0.25)}");
+            job.waitUntil(() -> !job.findLogLines("Ignored ").isEmpty());
+            Files.delete(bagDirectory);
+            Files.move(movedDirectory, bagDirectory);
+            assertOnlyLaterQueryCommits(job, "Spongepool could not write spill file");
         }
     }
 
@@ -133,18 +173,17 @@ class PigTest extends AbstractAgentTest {
         assertThat(job.readValues("RESULT ")).isEmpty();
     }
 
-    private LocalCluster startSmallCluster() throws IOException {
-        return LocalCluster.builder(createJobDirectory().resolve("cluster"))
-                .nodeCount(1)
-                .memoryBytes(16L << 20)
-                .diskBytes(16L << 20)
-                .setting("staging.size", "16m")
-                .start();
-    }
-
     private static void assertOnlyLaterQueryCommits(JobProcess job, String expectedFailure) throws IOException {
         assertThat(job.waitForResults()).containsExactly("FAILED []", "COMPLETED [1]");
         assertThat(job.findLogLines("Ignored ")).singleElement().asString().contains(expectedFailure);
+    }
+
+    private static List<String> listJvmOptions(Path directory) {
+        return List.of(
+                "-Xmx160m",
+                "-Dengine.log.level=INFO",
+                "-Dmapreduce.task.io.sort.mb=16",
+                "-Djava.io.tmpdir=" + directory);
     }
 
     private JobProcess startGroupJob(List<String> jvmOptions, int hotPercent) throws IOException {
@@ -161,8 +200,8 @@ class PigTest extends AbstractAgentTest {
     private JobProcess startJob(List<String> jvmOptions, Class<?> mainClass, String... jobArguments)
             throws IOException {
         Path directory = createJobDirectory();
-        List<String> arguments = new ArrayList<>(jvmOptions);
-        arguments.addAll(List.of("-Xmx160m", "-Dmapreduce.task.io.sort.mb=16", "-Djava.io.tmpdir=" + directory));
+        List<String> arguments = new ArrayList<>(listJvmOptions(directory));
+        arguments.addAll(jvmOptions);
         arguments.addAll(List.of("-cp", getJobClassPath() + ":" + String.join(":", readEngineJars())));
         arguments.add(mainClass.getName());
         arguments.addAll(List.of(jobArguments));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.util.Iterator;
 import java.util.Properties;
 import org.apache.pig.PigServer;
@@ -18,21 +19,21 @@ public final class SkewedGroupJob {
      * properties. Bags spill to {@code java.io.tmpdir}; all other files are in the work directory.
      */
     public static void main(String[] arguments) throws IOException {
-        String workDirectory = Path.of(arguments[0]).toRealPath().toString();
-        Path input = Path.of(workDirectory, "sales.tsv");
+        String workDirectory = Paths.get(arguments[0]).toRealPath().toString();
+        Path input = Paths.get(workDirectory, "sales.tsv");
         writeSales(input, Long.parseLong(arguments[1]), Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
         PigServer pig = createPigServer(workDirectory);
-        pig.registerQuery("""
-                DEFINE Digest io.spongepool.pig.DigestFunction('%s');
-                keys = LOAD '%s' AS (shop:int, id:long);
-                sales = FOREACH keys GENERATE io.spongepool.pig.PayloadFunction(id) AS receipt, shop, id;
-                shops = GROUP sales BY shop;
-                report = FOREACH shops {
-                    ordered = ORDER sales BY id DESC;
-                    receipts = DISTINCT sales.receipt;
-                    GENERATE Digest(ordered), COUNT(receipts);
-                };
-                """.formatted(arguments.length > 4 ? arguments[4] : "", input));
+        pig.registerQuery(String.format(
+                "DEFINE Digest io.spongepool.pig.DigestFunction('%s');%n"
+                        + "keys = LOAD '%s' AS (shop:int, id:long);%n"
+                        + "sales = FOREACH keys GENERATE io.spongepool.pig.PayloadFunction(id) AS receipt, shop, id;%n"
+                        + "shops = GROUP sales BY shop;%n"
+                        + "report = FOREACH shops {%n"
+                        + "    ordered = ORDER sales BY id DESC;%n"
+                        + "    receipts = DISTINCT sales.receipt;%n"
+                        + "    GENERATE Digest(ordered), COUNT(receipts);%n"
+                        + "};%n",
+                arguments.length > 4 ? arguments[4] : "", input));
         long digest = 0;
         long distinctCount = 0;
         for (Iterator<Tuple> rows = pig.openIterator("report"); rows.hasNext(); ) {

@@ -1,8 +1,11 @@
 package io.spongepool.spark;
 
+import static io.spongepool.spark.SparkRuntime.SPILL_THRESHOLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.adapter.MavenArtifacts;
 import io.spongepool.agent.AbstractAgentTest;
+import io.spongepool.agent.JobCompiler;
 import io.spongepool.agent.JobProcess;
 import io.spongepool.agent.Payloads;
 import java.io.IOException;
@@ -10,9 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
-import org.apache.spark.launcher.JavaModuleOptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,25 +24,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs jobs on a standalone Spark cluster whose executor is a separate process with the agent. */
 abstract class AbstractSparkTest extends AbstractAgentTest {
-    private static final String SPILL_THRESHOLD = "shuffle.spill.numElementsForceSpillThreshold=";
-    private static final List<String> COMMON_SETTINGS = List.of(
-            "master=local-cluster[1,2,1024]",
-            "ui.enabled=false",
-            "master.rest.enabled=false",
-            "sql.adaptive.enabled=false",
-            "sql.shuffle.partitions=3",
-            "shuffle.sort.bypassMergeThreshold=0",
-            "sql.windowExec.buffer.spill.threshold=20000",
-            "sql.sortMergeJoinExec.buffer.in.memory.threshold=100",
-            "sql.sortMergeJoinExec.buffer.spill.threshold=20000",
-            SPILL_THRESHOLD + 25_000);
+    private static final List<List<String>> OPERATOR_SETTINGS = List.of(
+            // RDD spills of 20,000 records end exactly at a batch boundary. Shuffle spills merge by transferTo.
+            List.of(SPILL_THRESHOLD + 19_999, "shuffle.sync=true"),
+            // Shuffle spills merge through streams.
+            List.of(
+                    "io.encryption.enabled=true",
+                    "io.compression.codec=zstd",
+                    "serializer=org.apache.spark.serializer.KryoSerializer"));
 
-    private final Path classPathFile;
-    private final String scalaVersion;
+    private int javaVersion;
+    private SparkRuntime runtime;
 
-    AbstractSparkTest(String classPathFile, String scalaVersion) {
-        this.classPathFile = Path.of(classPathFile);
-        this.scalaVersion = scalaVersion;
+    AbstractSparkTest(int javaVersion) {
+        this.javaVersion = javaVersion;
     }
 
     @Test
@@ -67,22 +65,23 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         }
     }
 
-    static Stream<List<String>> listSettings() {
-        return Stream.of(
-                // RDD spills of 20,000 records end exactly at a batch boundary. Shuffle spills merge by transferTo.
-                List.of(SPILL_THRESHOLD + 19_999, "shuffle.sync=true"),
-                // Shuffle spills merge through streams.
-                List.of(
-                        "io.encryption.enabled=true",
-                        "io.compression.codec=zstd",
-                        "serializer=org.apache.spark.serializer.KryoSerializer"));
+    static List<List<String>> listSettings() {
+        return OPERATOR_SETTINGS;
     }
 
     @ParameterizedTest
     @MethodSource("listSettings")
     void matchesStockResultsAndAccountsForEveryByte(List<String> settings) throws IOException {
+        Path eventDirectory = createJobDirectory();
+        List<String> driverSettings = new ArrayList<>(settings);
+        driverSettings.addAll(getAgentOptions());
+        driverSettings.addAll(List.of(
+                "eventLog.enabled=true",
+                "eventLog.compress=false",
+                "eventLog.rolling.enabled=false",
+                "eventLog.dir=" + eventDirectory));
         try (JobProcess stock = startJob("operators", List.of(), settings);
-                JobProcess job = startJob("operators", getAgentOptions(), settings)) {
+                JobProcess job = startJob("operators", getAgentOptions(), driverSettings)) {
             stock.releaseBarrier();
             job.waitForBarrier();
             // The executor is still running, so its tasks have ended their own sessions.
@@ -94,7 +93,20 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
             assertThat(readSpilledBytes(job))
                     .isPositive()
                     .isEqualTo(verifyStoredBytes(job))
-                    .isEqualTo(readSpilledBytes(stock));
+                    .isEqualTo(readSpilledBytes(stock))
+                    .isEqualTo(sumTaskUpdates(eventDirectory, "SPILLED_BYTES"))
+                    .isEqualTo(sumTaskUpdates(eventDirectory, "(?:LOCAL|REMOTE)_(?:MEMORY|DISK)_BYTES"));
+            assertThat(sumTaskUpdates(eventDirectory, "BLOCKED_MILLIS")).isPositive();
+        }
+    }
+
+    private static long sumTaskUpdates(Path eventDirectory, String counterPattern) throws IOException {
+        Pattern update = Pattern.compile("\"Name\":\"spongepool\\." + counterPattern + "\",\"Update\":\"(\\d+)\"");
+        try (var logs = Files.newDirectoryStream(eventDirectory, "app-*")) {
+            return update.matcher(Files.readString(logs.iterator().next()))
+                    .results()
+                    .mapToLong(match -> Long.parseLong(match.group(1)))
+                    .sum();
         }
     }
 
@@ -202,9 +214,8 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         super.usesLocalDiskOnMismatchingEngine();
     }
 
-    @Override
-    protected List<String> readEngineJars() throws IOException {
-        return List.of(Files.readString(classPathFile).split(":", -1));
+    static List<String> readClassPath(String file) throws IOException {
+        return List.of(Files.readString(Path.of(file)).split(":", -1));
     }
 
     @Override
@@ -238,30 +249,41 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         return Long.parseLong(job.readValues("diskBytesSpilled ").get(0));
     }
 
-    private JobProcess startJob(String name, List<String> executorOptions, List<String> settings) throws IOException {
+    final JobProcess startJob(String name, List<String> executorOptions, List<String> settings) throws IOException {
         Path home = createJobDirectory();
         return startSparkProcess(home, executorOptions, settings, SparkJobs.class.getName(), name, home.toString());
     }
 
-    private JobProcess startSparkProcess(
+    final JobProcess startSparkProcess(
             Path home, List<String> executorOptions, List<String> settings, String... command) throws IOException {
-        Path jars = Files.createDirectory(home.resolve("jars"));
-        for (String jar : readEngineJars()) {
-            Files.createSymbolicLink(jars.resolve(Path.of(jar).getFileName()), Path.of(jar));
+        return getRuntime().startProcess(home, executorOptions, settings, command);
+    }
+
+    /** Runs later jobs on the jars of the Maven {@code coordinates} instead of the build's. */
+    final void selectRuntime(int newJavaVersion, String... coordinates) throws IOException {
+        javaVersion = newJavaVersion;
+        runtime = createRuntime(MavenArtifacts.resolveJars(createJobDirectory(), coordinates));
+    }
+
+    /** Checks one row of docs/compatibility.md. {@code versions} is {@code SCALA:SPARK}. */
+    final void verifyVersions(String versions, int newJavaVersion) throws IOException {
+        selectRuntime(newJavaVersion, "org.apache.spark:spark-sql_" + versions);
+        matchesStockResultsAndAccountsForEveryByte(OPERATOR_SETTINGS.get(0));
+        publishesNoOutputOfAttemptsThatIgnoreLostData();
+    }
+
+    private SparkRuntime getRuntime() throws IOException {
+        if (runtime == null) {
+            runtime = createRuntime(readEngineJars());
         }
-        String commonOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Djava.io.tmpdir=" + home;
-        List<String> arguments = new ArrayList<>(
-                List.of((commonOptions + " " + JavaModuleOptions.defaultModuleOptions()).split(" ", -1)));
-        Stream.concat(COMMON_SETTINGS.stream(), settings.stream())
-                .forEach(setting -> arguments.add("-Dspark." + setting));
-        arguments.add("-Dspark.executor.extraJavaOptions=" + commonOptions + " " + String.join(" ", executorOptions));
-        arguments.add("-Dspark.executor.extraClassPath=" + getJobClassPath());
-        arguments.addAll(List.of("-Xmx1g", "-cp", jars + "/*:" + getJobClassPath()));
-        arguments.addAll(List.of(command));
-        ProcessBuilder builder = new ProcessBuilder(arguments);
-        builder.environment().put("SPARK_HOME", home.toString());
-        builder.environment().put("SPARK_SCALA_VERSION", scalaVersion);
-        builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
-        return new JobProcess(home, builder);
+        return runtime;
+    }
+
+    private SparkRuntime createRuntime(List<String> jars) throws IOException {
+        String classPath = getJobClassPath();
+        if (javaVersion < 17) {
+            classPath = JobCompiler.compileJob(createJobDirectory(), jars, SparkJobs.class) + ":" + classPath;
+        }
+        return new SparkRuntime(jars, javaVersion, classPath);
     }
 }

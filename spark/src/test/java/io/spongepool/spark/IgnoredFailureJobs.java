@@ -1,13 +1,13 @@
 package io.spongepool.spark;
 
-import static java.util.Map.entry;
-
 import io.spongepool.agent.JobBarrier;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.MapFunction;
@@ -50,18 +51,18 @@ final class IgnoredFailureJobs {
 
     /** Returns {@code NAME=[COUNT];...} as each job published it. The barrier is reached when all jobs have spilled. */
     String runJobs() throws InterruptedException, ExecutionException {
-        Map<String, Callable<List<Long>>> jobs = Map.ofEntries(
-                entry("accumulator", this::countIntoAccumulator),
-                entry("memory-cache", () -> createCountRdd().cache().collect()),
-                entry(
-                        "disk-cache",
-                        () -> createCountRdd().persist(StorageLevel.DISK_ONLY()).collect()),
-                entry("checkpoint", this::countIntoCheckpoint),
-                entry("shuffle", () -> createCountRdd().repartition(2).collect()),
-                entry("table", this::countIntoTable),
-                entry("external-sink", this::countIntoExternalSink),
-                entry("default-state", () -> countIntoState("HDFSBackedStateStoreProvider", "1.delta")),
-                entry("rocksdb-state", () -> countIntoState("RocksDBStateStoreProvider", "1.zip")));
+        Map<String, Callable<List<Long>>> jobs = new LinkedHashMap<>();
+        jobs.put("accumulator", this::countIntoAccumulator);
+        jobs.put("memory-cache", () -> createCountRdd().cache().collect());
+        jobs.put(
+                "disk-cache",
+                () -> createCountRdd().persist(StorageLevel.DISK_ONLY()).collect());
+        jobs.put("checkpoint", this::countIntoCheckpoint);
+        jobs.put("shuffle", () -> createCountRdd().repartition(2).collect());
+        jobs.put("table", this::countIntoTable);
+        jobs.put("external-sink", this::countIntoExternalSink);
+        jobs.put("default-state", () -> countIntoState("HDFSBackedStateStoreProvider", "1.delta"));
+        jobs.put("rocksdb-state", () -> countIntoState("RocksDBStateStoreProvider", "1.zip"));
         ExecutorService threads = Executors.newCachedThreadPool();
         CompletionService<String> results = new ExecutorCompletionService<>(threads);
         jobs.forEach((name, job) -> results.submit(() -> name + "=" + job.call()));
@@ -80,7 +81,7 @@ final class IgnoredFailureJobs {
         sortRows()
                 .foreachPartition(rows -> TaskContext.get().addTaskCompletionListener((TaskCompletionListener)
                         context -> count.add(countRows(rows, barrierDirectory))));
-        return List.of(count.sum());
+        return Arrays.asList(count.sum());
     }
 
     private List<Long> countIntoCheckpoint() {
@@ -104,9 +105,11 @@ final class IgnoredFailureJobs {
     }
 
     private List<Long> countIntoExternalSink() throws IOException {
-        String path = Files.createFile(Path.of(directory, "sink")).toString();
-        createCountRdd().foreach(count -> Files.writeString(Path.of(path), count + "\n", StandardOpenOption.APPEND));
-        return Files.readAllLines(Path.of(path)).stream().map(Long::valueOf).toList();
+        String path = Files.createFile(Paths.get(directory, "sink")).toString();
+        createCountRdd()
+                .foreach(count ->
+                        Files.write(Paths.get(path), Arrays.asList(count.toString()), StandardOpenOption.APPEND));
+        return Files.readAllLines(Paths.get(path)).stream().map(Long::valueOf).collect(Collectors.toList());
     }
 
     /** Returns a count of -1 if an earlier attempt has committed its state. */
@@ -125,7 +128,7 @@ final class IgnoredFailureJobs {
         String checkpointDirectory = directory + "/" + provider;
         MapGroupsWithStateFunction<Long, Row, Long, Long> updateState = (key, rows, state) -> {
             state.update(countRows(rows, barrierDirectory));
-            return Files.exists(Path.of(checkpointDirectory, "state/0/0", stateFileName)) ? -1 : state.get();
+            return Files.exists(Paths.get(checkpointDirectory, "state/0/0", stateFileName)) ? -1 : state.get();
         };
         session.readStream()
                 .format("rate-micro-batch")
@@ -142,7 +145,7 @@ final class IgnoredFailureJobs {
                 .trigger(Trigger.Once())
                 .start()
                 .awaitTermination();
-        if (!Files.exists(Path.of(checkpointDirectory, "state/0/0", stateFileName))) {
+        if (!Files.exists(Paths.get(checkpointDirectory, "state/0/0", stateFileName))) {
             throw new IllegalStateException(provider + " did not write " + stateFileName);
         }
         return session.table(provider).as(Encoders.LONG()).collectAsList();
@@ -152,7 +155,7 @@ final class IgnoredFailureJobs {
         String barrierDirectory = directory;
         return sortRows()
                 .mapPartitions(
-                        rows -> List.of(countRows(rows, barrierDirectory)).iterator());
+                        rows -> Arrays.asList(countRows(rows, barrierDirectory)).iterator());
     }
 
     private JavaRDD<Row> sortRows() {

@@ -3,6 +3,7 @@ package io.spongepool.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.adapter.SpillStore;
+import io.spongepool.agent.JobProcess;
 import io.spongepool.agent.Payloads;
 import io.spongepool.agent.ReadFailureType;
 import io.spongepool.agent.RedirectedFile;
@@ -12,11 +13,96 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class Spark4Test extends AbstractSparkTest {
     Spark4Test() {
-        super("target/classpath", "2.13");
+        super(17);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2.13:4.0.1, 17", "2.13:4.0.1, 21", "2.13:4.1.2, 21", "2.13:4.3.0, 21", "2.13:4.3.0, 25"})
+    @Tag("long")
+    void runsOnOtherVersions(String versions, int javaVersion) throws IOException {
+        verifyVersions(versions, javaVersion);
+    }
+
+    @Override
+    protected List<String> readEngineJars() throws IOException {
+        return readClassPath("target/classpath");
+    }
+
+    @Test
+    void passesCometItsOwnShuffleIterator() throws IOException {
+        selectRuntime(
+                17, "org.apache.spark:spark-sql_2.13:4.0.1", "org.apache.datafusion:comet-spark-spark4.0_2.13:1.1.0");
+        List<String> settings = List.of(
+                "plugins=org.apache.spark.CometPlugin",
+                "shuffle.manager=org.apache.spark.sql.comet.execution.shuffle.CometShuffleManager",
+                "memory.offHeap.enabled=true",
+                "memory.offHeap.size=256m",
+                "master=local-cluster[1,2,4096]",
+                "task.maxFailures=1");
+        try (JobProcess job = startJob("parquet-group", getAgentOptions(), settings)) {
+            assertThat(job.waitForResults()).containsExactly("[[0,166833], [1,166167], [2,166500]]");
+            assertThat(job.findLogLines("CometNativeShuffle")).isNotEmpty();
+            assertThat(job.findLogLines("Spongepool is")).isEmpty();
+        }
+    }
+
+    @Test
+    void runsAsStockOnUnknownSparkVersion() throws IOException {
+        Files.writeString(
+                Files.createDirectories(getPatchDirectory()).resolve("spark-version-info.properties"), "version=5.0.0");
+        verifyFallbackToLocalDisk("Spark 5.0.0 is not one of the known versions");
+    }
+
+    /** Prints the share of stock Spark's local writes that docs/spark.md gives. */
+    @Test
+    @Tag("long")
+    void matchesStockResultsOnTpch() throws IOException {
+        String data = createJobDirectory().toString();
+        try (JobProcess generator = startTpchJob(List.of(), data, "1")) {
+            assertThat(generator.waitForExit()).isZero();
+        }
+        try (JobProcess stock = startTpchJob(List.of("-Xmx512m"), data);
+                JobProcess job =
+                        startTpchJob(List.of("-Xmx512m", getAgentOptions().get(0)), data)) {
+            assertThat(job.waitForResults())
+                    .hasSize(TpchJob.QUERY_COUNT)
+                    .noneMatch(result -> result.contains(": 0 rows"))
+                    .isEqualTo(stock.waitForResults());
+            assertThat(job.findLogLines("Spongepool is")).isEmpty();
+            long storedBytes = verifyStoredBytes(job);
+            assertThat(storedBytes).isGreaterThan(100L << 20);
+            System.out.println("Spongepool took " + storedBytes + " bytes; stock wrote " + stock.readValues("wchar: "));
+            assertClusterIsEmpty();
+        }
+    }
+
+    /** Tasks run in the driver. Sort-merge joins stand in for tables that are too large to broadcast. */
+    private JobProcess startTpchJob(List<String> jvmOptions, String... arguments) throws IOException {
+        List<String> settings = new ArrayList<>(List.of(
+                "master=local[4]",
+                "sql.adaptive.enabled=true",
+                "sql.autoBroadcastJoinThreshold=-1",
+                "sql.shuffle.partitions=4",
+                "shuffle.sort.bypassMergeThreshold=200",
+                SparkRuntime.SPILL_THRESHOLD + Integer.MAX_VALUE,
+                "-XX:TieredStopAtLevel=4"));
+        settings.addAll(jvmOptions);
+        return startSparkProcess(
+                createJobDirectory(),
+                List.of(),
+                settings,
+                Stream.concat(Stream.of(TpchJob.class.getName()), Stream.of(arguments))
+                        .toArray(String[]::new));
     }
 
     /** Calls the hook directly: a job cannot force a spill after its last record. */

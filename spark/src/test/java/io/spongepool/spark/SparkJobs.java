@@ -6,10 +6,12 @@ import static org.apache.spark.sql.functions.col;
 import io.spongepool.agent.JobBarrier;
 import io.spongepool.agent.Payloads;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.spark.TaskContext;
@@ -25,7 +27,7 @@ import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
 import scala.Tuple2;
 
-/** The driver of the tests and the benchmark. It runs on Spark 3.5 and 4. */
+/** The driver of the tests and the benchmark. It runs on Spark 3.3 to 4 and on Java 8. */
 public final class SparkJobs {
     static final int BARRIER_JOB_ROWS = 100_000;
 
@@ -49,34 +51,60 @@ public final class SparkJobs {
         registerPayloadFunction(spark);
         String result;
         try {
-            result = switch (arguments[0]) {
-                case "operators" -> {
-                    String digests = runSqlOperators(spark) + " " + runRddOperators(spark);
-                    JobBarrier.awaitRelease(arguments[1]);
-                    yield digests;
-                }
-                case "chained-operators" -> runChainedOperators(spark).toString();
-                case "barrier" -> runSingleTaskSort(spark, attemptNumber -> JobBarrier.awaitRelease(arguments[1]));
-                case "attempts" -> {
-                    String digest = runSingleTaskSort(spark, SparkJobs::failOrStallEarlyAttempt);
-                    JobBarrier.awaitRelease(arguments[1]);
-                    yield digest;
-                }
-                case "sort", "shuffle-and-sort" ->
-                    runSkewedSort(
-                            spark,
-                            !arguments[0].equals("sort"),
-                            Long.parseLong(arguments[1]),
-                            Long.parseLong(arguments[2]));
-                case "ignored-failures" -> new IgnoredFailureJobs(spark, arguments[1]).runJobs();
-                case "large-shuffle" -> runLargeShuffle(spark);
-                default -> throw new IllegalArgumentException("Unknown job " + arguments[0]);
-            };
+            result = runJob(spark, arguments);
         } finally {
             spark.stop();
         }
         System.out.println("diskBytesSpilled " + spilledBytes);
         System.out.println("RESULT " + result);
+    }
+
+    @SuppressWarnings("StatementSwitchToExpressionSwitch") // JobCompiler compiles this class for Java 8.
+    private static String runJob(SparkSession spark, String[] arguments)
+            throws IOException, InterruptedException, ExecutionException {
+        switch (arguments[0]) {
+            case "operators":
+                return awaitRelease(arguments[1], runSqlOperators(spark) + " " + runRddOperators(spark));
+            case "chained-operators":
+                return runChainedOperators(spark).toString();
+            case "barrier":
+                return runSingleTaskSort(spark, attemptNumber -> JobBarrier.awaitRelease(arguments[1]));
+            case "attempts":
+                return awaitRelease(arguments[1], runSingleTaskSort(spark, SparkJobs::failOrStallEarlyAttempt));
+            case "sort":
+            case "shuffle-and-sort":
+                return runSkewedSort(
+                        spark,
+                        !arguments[0].equals("sort"),
+                        Long.parseLong(arguments[1]),
+                        Long.parseLong(arguments[2]));
+            case "ignored-failures":
+                return new IgnoredFailureJobs(spark, arguments[1]).runJobs();
+            case "large-shuffle":
+                return runLargeShuffle(spark);
+            case "parquet-group":
+                return runParquetGroup(spark, arguments[1]);
+            default:
+                throw new IllegalArgumentException("Unknown job " + arguments[0]);
+        }
+    }
+
+    private static String awaitRelease(String barrierDirectory, String result) throws IOException {
+        JobBarrier.awaitRelease(barrierDirectory);
+        return result;
+    }
+
+    /** A query that native plugins run wholly by themselves. It prints its plan. */
+    private static String runParquetGroup(SparkSession spark, String directory) {
+        spark.range(1000).selectExpr("id", "id % 3 AS store").write().parquet(directory + "/sales");
+        Dataset<Row> totals = spark.read()
+                .parquet(directory + "/sales")
+                .groupBy("store")
+                .sum("id")
+                .sort("store");
+        String result = totals.collectAsList().toString();
+        System.err.println(totals.queryExecution().executedPlan());
+        return result;
     }
 
     static void registerPayloadFunction(SparkSession spark) {
@@ -93,14 +121,14 @@ public final class SparkJobs {
         spark.range(0, 120_000, 1, 2)
                 .selectExpr("id", "if(id % 5 = 0, id % 97, 0) AS store", "md5(string(id)) AS item")
                 .createOrReplaceTempView("sales");
-        List<String> queries = List.of(
+        List<String> queries = Arrays.asList(
                 "SELECT * FROM sales DISTRIBUTE BY store SORT BY item",
                 "SELECT id, count(*) OVER (PARTITION BY store ORDER BY item) FROM sales",
                 "SELECT /*+ MERGE(s) */ item FROM range(3) r JOIN sales s ON r.id = s.store SORT BY item",
                 "SELECT id % 50000 AS customer, max(item) FROM sales GROUP BY customer SORT BY customer");
         return queries.stream()
                 .map(query -> computeDigest(spark.sql(query).javaRDD()))
-                .toList();
+                .collect(Collectors.toList());
     }
 
     /** One map task writes 290 MiB to one partition, 3 MiB to another and 0.3 MiB to a third. */
@@ -115,12 +143,12 @@ public final class SparkJobs {
     private static List<Long> runRddOperators(SparkSession spark) {
         JavaPairRDD<Long, Long> pairs =
                 spark.range(0, 120_000, 1, 2).javaRDD().mapToPair(id -> new Tuple2<>(id * 7919 % 100_003, id));
-        return List.of(
+        return Arrays.asList(
                 computeDigest(pairs.reduceByKey(Long::sum, 2).sortByKey(true, 1)),
                 computeDigest(pairs.groupByKey(2)
                         .mapValues(values -> StreamSupport.stream(values.spliterator(), false)
                                 .sorted()
-                                .toList()
+                                .collect(Collectors.toList())
                                 .toString())
                         .sortByKey(true, 1)));
     }
@@ -147,7 +175,7 @@ public final class SparkJobs {
         JavaPairRDD<Long, String> reduced = pairs.reduceByKey(String::concat, 2);
         return Stream.concat(queries, Stream.of(reduced.join(pairs).sortByKey(true, 1)))
                 .map(SparkJobs::computeDigest)
-                .toList();
+                .collect(Collectors.toList());
     }
 
     private static void failOrStallEarlyAttempt(int attemptNumber) throws IOException, InterruptedException {
@@ -166,7 +194,7 @@ public final class SparkJobs {
                         digest = Payloads.updateDigest(
                                 digest, partition.next().toString().getBytes(UTF_8));
                     }
-                    return List.of(digest).iterator();
+                    return Arrays.asList(digest).iterator();
                 })
                 .reduce(Long::sum);
     }
@@ -200,7 +228,7 @@ public final class SparkJobs {
                                 digest, (byte[]) partition.next().get(0));
                     }
 
-                    return List.of(digest).iterator();
+                    return Arrays.asList(digest).iterator();
                 })
                 .reduce(Long::sum)
                 .toString();

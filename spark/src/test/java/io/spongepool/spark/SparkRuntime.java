@@ -1,0 +1,57 @@
+package io.spongepool.spark;
+
+import io.spongepool.agent.JobProcess;
+import io.spongepool.client.testing.TestJdks;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.spark.launcher.JavaModuleOptions;
+
+/** One version of Spark on one version of Java. Jobs run on a standalone cluster with a separate executor process. */
+record SparkRuntime(List<String> jars, int javaVersion, String jobClassPath) {
+    static final String SPILL_THRESHOLD = "shuffle.spill.numElementsForceSpillThreshold=";
+    private static final List<String> COMMON_SETTINGS = List.of(
+            "master=local-cluster[1,2,1024]",
+            "ui.enabled=false",
+            "master.rest.enabled=false",
+            "sql.adaptive.enabled=false",
+            "sql.shuffle.partitions=3",
+            "shuffle.sort.bypassMergeThreshold=0",
+            "sql.windowExec.buffer.spill.threshold=20000",
+            "sql.sortMergeJoinExec.buffer.in.memory.threshold=100",
+            "sql.sortMergeJoinExec.buffer.spill.threshold=20000",
+            SPILL_THRESHOLD + 25_000);
+
+    /** Settings lack the prefix {@code spark.}, except for JVM options of the driver, which start with a hyphen. */
+    JobProcess startProcess(Path home, List<String> executorOptions, List<String> settings, String... command)
+            throws IOException {
+        Path jarDirectory = Files.createDirectory(home.resolve("jars"));
+        for (String jar : jars) {
+            Files.createSymbolicLink(jarDirectory.resolve(Path.of(jar).getFileName()), Path.of(jar));
+        }
+        String commonOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Djava.io.tmpdir=" + home;
+        List<String> arguments = new ArrayList<>(List.of(
+                (commonOptions + " -Xmx1g " + (javaVersion < 17 ? "" : JavaModuleOptions.defaultModuleOptions()))
+                        .trim()
+                        .split(" ", -1)));
+        Stream.concat(COMMON_SETTINGS.stream(), settings.stream())
+                .forEach(setting -> arguments.add(setting.startsWith("-") ? setting : "-Dspark." + setting));
+        arguments.add("-Dspark.executor.extraJavaOptions=" + commonOptions + " " + String.join(" ", executorOptions));
+        arguments.add("-Dspark.executor.extraClassPath=" + jobClassPath);
+        arguments.addAll(List.of("-cp", jarDirectory + "/*:" + jobClassPath));
+        arguments.addAll(List.of(command));
+        ProcessBuilder builder = new ProcessBuilder(arguments);
+        builder.environment().put("SPARK_HOME", home.toString());
+        builder.environment()
+                .put(
+                        "SPARK_SCALA_VERSION",
+                        jars.stream().anyMatch(jar -> jar.contains("spark-core_2.12")) ? "2.12" : "2.13");
+        builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
+        Path javaHome = TestJdks.getHome(javaVersion);
+        builder.environment().put("JAVA_HOME", javaHome.toString());
+        return new JobProcess(home, builder, javaHome);
+    }
+}
