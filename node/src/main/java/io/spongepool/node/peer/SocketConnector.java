@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -51,6 +50,9 @@ final class SocketConnector {
         this.router = router;
         this.eventLoops = eventLoops;
         routing = new RoutingProtocol(context, router, this::dialRoute, dispatcher);
+        if (credentials != null) {
+            RecordCipher.loadProvider();
+        }
         serverTls = credentials == null ? null : credentials.createServerContext();
         clientTls = credentials == null ? null : credentials.createClientContext();
         resolver.setKeepAliveTime(10, TimeUnit.SECONDS);
@@ -128,17 +130,18 @@ final class SocketConnector {
     private Connection configureChannel(EpollSocketChannel channel, Route route, @Nullable SslContext tls) {
         Connection connection = new Connection(context, router, routing, route, channel);
         int sliceBytes = context.sendLimiter.getTransferBytes();
+        ReadAllocator readAllocator = new ReadAllocator(context.receiveLimiter.getTransferBytes());
         channel.config()
                 .setAllocator(context.allocator)
                 .setTcpNoDelay(true)
                 // Keeps the backlog in the send queue, where control frames overtake it and compression sees it.
                 .setTcpNotSentLowAt(sliceBytes)
                 .setTcpUserTimeout(TCP_USER_TIMEOUT_MILLIS)
-                .setRecvByteBufAllocator(
-                        new FixedRecvByteBufAllocator(context.receiveLimiter.getTransferBytes()).maxMessagesPerRead(8))
+                .setRecvByteBufAllocator(readAllocator)
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(sliceBytes, sliceBytes + sliceBytes / 4));
         if (tls != null) {
-            channel.pipeline().addLast(new BulkTlsHandler(tls, context.allocator));
+            BulkTlsHandler tlsHandler = new BulkTlsHandler(tls, context.allocator);
+            channel.pipeline().addLast(tlsHandler, new KeyExchange(tlsHandler, readAllocator));
         }
         route.attachConnection(connection, channel.eventLoop());
         channel.pipeline().addLast(connection);

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.message.PeerMessage;
@@ -15,7 +18,10 @@ import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
 import io.spongepool.node.security.CredentialFiles;
 import io.spongepool.node.security.Credentials;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,6 +150,37 @@ class PeerNetworkTest {
             assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(IOException.class);
         }
         waitUntil(() -> member.getMetric(Metric.PEER_REJECTED_CONNECTIONS_TOTAL) == 1);
+    }
+
+    /** Released nodes offer no application protocol in the TLS handshake. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsTlsRecordsWithPeerThatLacksLongRecords(boolean inbound) throws Exception {
+        TestPeer member = startPeer(credentials);
+        File nodeFile = directory.resolve("node.pem").toFile();
+        SSLContext context = ((JdkSslContext) SslContextBuilder.forServer(nodeFile, nodeFile)
+                        .trustManager(directory.resolve("trusted.pem").toFile())
+                        .sslProvider(SslProvider.JDK)
+                        .build())
+                .context();
+        try (ServerSocket server =
+                        context.getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket socket = inbound ? context.getSocketFactory().createSocket() : acceptFrom(member, server)) {
+            if (inbound) {
+                socket.connect(member.settings.bindAddress());
+            }
+            byte[] content = createRandomBytes(300_000, 1);
+            byte[] stream = encodeStream(Frame.encodeMessage(createPut(allocator, content)));
+            stream[Preamble.BYTES - 1] = 1;
+            socket.getOutputStream().write(stream);
+            assertThat(socket.getInputStream().readNBytes(4)).asString().isEqualTo("SPNP");
+            assertThat(consumePayload(member.takeDelivery().message())).isEqualTo(content);
+        }
+    }
+
+    private static Socket acceptFrom(TestPeer peer, ServerSocket server) throws IOException {
+        peer.network.send("127.0.0.1:" + server.getLocalPort(), PROBE);
+        return server.accept();
     }
 
     @Test
