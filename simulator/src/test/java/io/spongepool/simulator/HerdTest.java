@@ -19,7 +19,7 @@ class HerdTest {
     private static final List<Mutation> BEST_OF_TWO = List.of();
     private static final List<Mutation> MOST_FREE =
             replaceChoice("java.util.Collections.max(candidates, java.util.Comparator.comparingLong(weight)"
-                    + ".thenComparing(holder -> holder.node.address()))");
+                    + ".thenComparing(holder -> holder.getNode().address()))");
     private static final List<Mutation> RANDOM = replaceChoice("drawWeighted(preferred, holder -> 1)");
 
     /** Owners ignore windows and the loads on replies, so that they know only the trackers' hints. */

@@ -92,7 +92,7 @@ public final class Owner {
                 progress);
         sessions = new SessionTable(context, this::releaseFile);
         appends = new AppendQueue(context, capacity, ledger, flusher, new TotalQuota(context, sessions), progress);
-        cache = new ReadCache(context);
+        cache = new ReadCache(context.settings.getReadBufferBytes());
         CopyReader copyReader = new CopyReader(context, holders, identity, ledger);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, cache);
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);

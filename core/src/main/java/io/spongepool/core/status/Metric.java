@@ -13,6 +13,7 @@ public enum Metric {
     HEDGED_PLACEMENTS_TOTAL("Chunks sent to a second destination because a holder was slow."),
     REFUSED_APPENDS_TOTAL("Appends refused because no tier had room."),
     FAILED_READS_TOTAL("Reads that failed because the data was lost or unreachable."),
+    FETCHED_BYTES_TOTAL("Bytes requested from holders and local disks for reads, rebuilds and moves."),
     REBUILT_BYTES_TOTAL("Bytes rebuilt from parity."),
     CORRUPT_CHUNKS_TOTAL("Chunks that failed checksum verification."),
     REPAIRED_CHUNKS_TOTAL("Lost or unreachable chunks that were stored again."),

@@ -3,8 +3,8 @@ package io.spongepool.simulator.model;
 import io.spongepool.core.common.Durations;
 
 /** A link or a disk that transfers one request after another. */
-final class RateQueue {
-    final long bytesPerSecond;
+public final class RateQueue {
+    public long bytesPerSecond;
     private final EventQueue queue;
     private long idleAtNanos;
 

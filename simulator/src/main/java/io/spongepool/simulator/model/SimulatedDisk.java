@@ -20,7 +20,7 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     public boolean contended;
 
     private final long sizeBytes;
-    private final RateQueue device;
+    public final RateQueue device;
 
     SimulatedDisk(SimulatedNode node, long sizeBytes, RateQueue device) {
         super(node);

@@ -35,7 +35,7 @@ public final class HolderTable {
     }
 
     public RemoteHolder getOrCreate(NodeInfo node) {
-        return holders.computeIfAbsent(node, unused -> new RemoteHolder(node, context.settings.getChunkBytes()));
+        return holders.computeIfAbsent(node, RemoteHolder::new);
     }
 
     boolean contains(NodeInfo node) {
@@ -94,7 +94,18 @@ public final class HolderTable {
      * disk queue, where a hedge would only add to the load of equally busy disks.
      */
     public void watchRequest(RemoteHolder holder, BooleanSupplier isPending, Runnable hedge) {
-        scheduleCheck(holder, context.getRunningNanos(), isPending, hedge);
+        long startNanos = context.getRunningNanos();
+        watchRequest(
+                holder,
+                isPending,
+                () -> context.getRunningNanos() - startNanos >= STUCK_REQUEST_NANOS + 4 * meanLatencyNanos,
+                hedge);
+    }
+
+    /** The same, but also runs {@code hedge} on a holder that answers probes once {@code isOverdue} is true. */
+    public void watchRequest(
+            RemoteHolder holder, BooleanSupplier isPending, BooleanSupplier isOverdue, Runnable hedge) {
+        scheduleCheck(holder, isPending, isOverdue, hedge);
     }
 
     public void onDisconnect(String address) {
@@ -134,20 +145,20 @@ public final class HolderTable {
                 holding.stream().filter(RemoteHolder::isUnreachable).count());
     }
 
-    private void scheduleCheck(RemoteHolder holder, long startRunningNanos, BooleanSupplier isPending, Runnable hedge) {
+    private void scheduleCheck(
+            RemoteHolder holder, BooleanSupplier isPending, BooleanSupplier isOverdue, Runnable hedge) {
         context.schedule(getHedgeDelayNanos(), () -> {
             if (!isPending.getAsBoolean()) {
                 return;
             }
             long now = context.getNanos();
             holder.getHealth().markSilentIfProbeOverdue(now, getHedgeDelayNanos());
-            if (holder.isSuspect(now)
-                    || context.getRunningNanos() - startRunningNanos >= STUCK_REQUEST_NANOS + 4 * meanLatencyNanos) {
+            if (holder.isSuspect(now) || isOverdue.getAsBoolean()) {
                 hedge.run();
                 progress.request();
             } else {
                 probeHolder(holder, getHedgeDelayNanos());
-                scheduleCheck(holder, startRunningNanos, isPending, hedge);
+                scheduleCheck(holder, isPending, isOverdue, hedge);
             }
         });
     }

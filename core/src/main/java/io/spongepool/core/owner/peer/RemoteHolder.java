@@ -1,28 +1,22 @@
 package io.spongepool.core.owner.peer;
 
-import io.spongepool.core.common.ByteSemaphore;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 
 /** What an owner knows about one holder: its last reported load, its health, the copies on it and the open requests. */
 public final class RemoteHolder {
-    private static final int GET_WINDOW_CHUNKS = 8;
-    private static final long MIN_GET_WINDOW_BYTES = 4 << 20;
     private static final double FILL_RATIO_TOLERANCE = 0.02;
 
     private final NodeInfo node;
     private final HolderHealth health = new HolderHealth();
     private final HolderLease lease = new HolderLease();
     private final PutWindow putWindow = new PutWindow();
-    private final ByteSemaphore getWindow;
     private Load load = Load.NONE;
     private boolean inWorkingSet;
 
-    RemoteHolder(NodeInfo node, int chunkBytes) {
+    RemoteHolder(NodeInfo node) {
         this.node = node;
-        this.getWindow =
-                new ByteSemaphore("get window", Math.max(MIN_GET_WINDOW_BYTES, (long) GET_WINDOW_CHUNKS * chunkBytes));
     }
 
     public NodeInfo getNode() {
@@ -39,10 +33,6 @@ public final class RemoteHolder {
 
     public PutWindow getPutWindow() {
         return putWindow;
-    }
-
-    public ByteSemaphore getReadWindow() {
-        return getWindow;
     }
 
     public Load getLoad() {

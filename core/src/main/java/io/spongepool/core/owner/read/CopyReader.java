@@ -3,9 +3,11 @@ package io.spongepool.core.owner.read;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.log.Location;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.PeerMessage.GetError;
 import io.spongepool.core.owner.ledger.CopyLedger;
@@ -14,50 +16,101 @@ import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a range from the chunk's own copy, wherever that is. Concurrent reads of one range share a transfer. */
 public final class CopyReader {
     private static final String UNREACHABLE = "is unreachable";
+    private static final Failure CANCELED = new Failure(Failure.Kind.UNAVAILABLE, "the read was canceled");
+    private static final int WINDOW_CHUNKS = 8;
+    private static final long MIN_WINDOW_BYTES = 4 << 20;
+    private static final long SOURCE_EXPIRY_NANOS = 10 * Durations.SECOND;
+
+    /** The work that the local disks are given at once, which is how long a small task waits behind a large one. */
+    private static final long DISK_WINDOW_NANOS = 100 * Durations.MILLISECOND;
+
+    private record Waiter(BooleanSupplier isNeeded, Callback<Payload> callback) {}
 
     private final NodeContext context;
     private final HolderTable holders;
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
-    private final Map<ChunkRange, List<Callback<Payload>>> pendingReads = new HashMap<>();
+    private final Map<ChunkRange, List<Waiter>> pendingReads = new HashMap<>();
+    private final Map<NodeInfo, ReadSource> holderSources = new HashMap<>();
+    private final ReadSource diskSource;
 
     public CopyReader(NodeContext context, HolderTable holders, OwnerIdentity identity, CopyLedger ledger) {
         this.context = context;
         this.holders = holders;
         this.identity = identity;
         this.ledger = ledger;
+        this.diskSource = new ReadSource(context, this::getDiskWindowBytes);
     }
 
-    void readRange(ChunkRange range, Callback<Payload> callback) {
-        List<Callback<Payload>> callbacks = pendingReads.computeIfAbsent(range, unused -> new ArrayList<>(1));
-        callbacks.add(callback);
-        if (callbacks.size() > 1) {
+    /** Fails without a transfer if {@code isNeeded} has become false by the time the source's window has room. */
+    void readRange(ChunkRange range, BooleanSupplier isNeeded, Callback<Payload> callback) {
+        List<Waiter> waiters = pendingReads.computeIfAbsent(range, unused -> new ArrayList<>(1));
+        waiters.add(new Waiter(isNeeded, callback));
+        if (waiters.size() > 1) {
             return;
         }
-        readCurrentCopy(
-                range,
-                Callback.of(
-                        data -> {
-                            pendingReads.remove(range);
-                            callbacks.forEach(waiter -> waiter.onSuccess(data.share()));
-                            data.release();
-                        },
-                        failure -> {
-                            pendingReads.remove(range);
-                            callbacks.forEach(waiter -> waiter.onFailure(failure));
-                        }));
+        Callback<Payload> completion = Callback.of(
+                data -> {
+                    pendingReads.remove(range);
+                    waiters.forEach(waiter -> waiter.callback().onSuccess(data.share()));
+                    data.release();
+                },
+                failure -> {
+                    pendingReads.remove(range);
+                    waiters.forEach(waiter -> waiter.callback().onFailure(failure));
+                });
+        readCurrentCopy(range, () -> tryCancel(waiters, completion), completion);
     }
 
-    private void readCurrentCopy(ChunkRange range, Callback<Payload> callback) {
+    /** Returns the source of {@code chunk} if it has been read from recently. */
+    @Nullable
+    ReadSource findSource(Chunk chunk) {
+        if (chunk.getLocation() instanceof Location.Remote remote) {
+            return holderSources.get(remote.holder());
+        }
+        return chunk.getLocation().tier() == Tier.LOCAL_DISK ? diskSource : null;
+    }
+
+    void onTick() {
+        holderSources
+                .values()
+                .removeIf(source -> source.isIdle() && source.getProgressAgeNanos() > SOURCE_EXPIRY_NANOS);
+    }
+
+    private static boolean tryCancel(List<Waiter> waiters, Callback<Payload> completion) {
+        for (Waiter waiter : waiters) {
+            if (waiter.isNeeded().getAsBoolean()) {
+                return false;
+            }
+        }
+        completion.onFailure(CANCELED);
+        return true;
+    }
+
+    private long getHolderWindowBytes() {
+        return Math.max(MIN_WINDOW_BYTES, (long) WINDOW_CHUNKS * context.settings.getChunkBytes());
+    }
+
+    private long getDiskWindowBytes() {
+        return Math.max(
+                getHolderWindowBytes(),
+                Durations.getBytesIn(
+                        DISK_WINDOW_NANOS, context.environment.disk().getWriteBytesPerSecond()));
+    }
+
+    private void readCurrentCopy(ChunkRange range, BooleanSupplier tryCancel, Callback<Payload> callback) {
         Chunk chunk = range.chunk();
         Location location = chunk.getLocation();
         // A move frees its source, so a read that was under way follows the chunk.
@@ -65,7 +118,7 @@ public final class CopyReader {
             if (chunk.getLocation().equals(location)) {
                 callback.onFailure(failure);
             } else {
-                readCurrentCopy(range, callback);
+                readCurrentCopy(range, tryCancel, callback);
             }
         };
         Consumer<Failure> onDamage = failure -> {
@@ -77,11 +130,9 @@ public final class CopyReader {
                     .localMemory()
                     .read(slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
         } else if (location instanceof Location.LocalDisk slot) {
-            context.environment
-                    .disk()
-                    .read(slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
+            readDiskCopy(range, slot, tryCancel, Callback.of(callback::onSuccess, onDamage));
         } else if (location instanceof Location.Remote remote) {
-            readRemoteCopy(range, remote, Callback.of(callback::onSuccess, onFailure));
+            readRemoteCopy(range, remote, tryCancel, Callback.of(callback::onSuccess, onFailure));
         } else {
             context.schedule(
                     0,
@@ -94,19 +145,43 @@ public final class CopyReader {
         }
     }
 
+    private void readDiskCopy(
+            ChunkRange range, Location.LocalDisk slot, BooleanSupplier tryCancel, Callback<Payload> callback) {
+        diskSource.enqueueRead(range, tryCancel, transfer -> {
+            Callback<Payload> completion = Callback.of(
+                    data -> {
+                        transfer.finish();
+                        callback.onSuccess(data);
+                    },
+                    failure -> {
+                        transfer.finish();
+                        callback.onFailure(failure);
+                    });
+            if (range.chunk().getLocation().equals(slot)) {
+                context.environment.disk().read(slot.address(), range.offset(), range.length(), completion);
+            } else {
+                // The slot was freed during the wait, and may hold another chunk by now.
+                context.schedule(0, () -> completion.onFailure(CANCELED));
+            }
+        });
+    }
+
     private static Failure createHolderFailure(RemoteHolder holder, String problem) {
         return new Failure(
                 Failure.Kind.UNAVAILABLE, "holder " + holder.getNode().address() + " " + problem);
     }
 
-    private void readRemoteCopy(ChunkRange range, Location.Remote location, Callback<Payload> callback) {
+    private void readRemoteCopy(
+            ChunkRange range, Location.Remote location, BooleanSupplier tryCancel, Callback<Payload> callback) {
         RemoteHolder holder = holders.getOrCreate(location.holder());
         if (holder.isUnreachableFor(context.settings.getLeaseDuration().toNanos(), context)) {
             // Probes go on, and notice if it returns.
             context.schedule(0, () -> callback.onFailure(createHolderFailure(holder, UNREACHABLE)));
             return;
         }
-        holder.getReadWindow().acquire(range.length(), () -> {
+        ReadSource source = holderSources.computeIfAbsent(
+                location.holder(), unused -> new ReadSource(context, this::getHolderWindowBytes));
+        source.enqueueRead(range, tryCancel, transfer -> {
             long startNanos = context.getNanos();
             holders.sendRequest(
                     holder,
@@ -114,7 +189,7 @@ public final class CopyReader {
                             id, identity.getOwnerId(), location.sequence(), range.offset(), range.length()),
                     holder.isUnreachable() ? RequestTable.CONTROL_TIMEOUT_NANOS : RequestTable.DATA_TIMEOUT_NANOS,
                     reply -> {
-                        holder.getReadWindow().release(range.length());
+                        transfer.finish();
                         if (reply instanceof PeerMessage.GetReply result
                                 && result.data().length() == range.length()) {
                             if (location.inMemory()) {

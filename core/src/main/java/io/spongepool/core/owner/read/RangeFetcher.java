@@ -52,6 +52,10 @@ public final class RangeFetcher {
         new Round(range, mode, context.getRunningNanos(), 0, callback).start();
     }
 
+    void onTick() {
+        copyReader.onTick();
+    }
+
     /** One attempt at each of the two sources. */
     private final class Round {
         private final ChunkRange range;
@@ -79,6 +83,12 @@ public final class RangeFetcher {
             if (rebuilder.isSuspect(chunk) && rebuilder.hasHealthySiblings(chunk)) {
                 startRebuild();
                 context.schedule(2 * holders.getHedgeDelayNanos(), this::readCopy);
+            } else if (rebuilder.isSlowerThanSiblings(chunk)) {
+                startRebuild();
+                // One read at a time measures whether the source has recovered.
+                ReadSource source = copyReader.findSource(chunk);
+                context.schedule(
+                        source != null && source.isIdle() ? 0 : 2 * holders.getHedgeDelayNanos(), this::readCopy);
             } else {
                 readCopy();
             }
@@ -90,13 +100,20 @@ public final class RangeFetcher {
             }
             copyStarted = true;
             Location location = chunk.getLocation();
-            copyReader.readRange(range, Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
+            copyReader.readRange(
+                    range, this::isNeeded, Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
             if (location instanceof Location.Remote remote && !rebuildStarted) {
+                // A long wait alone is no reason to rebuild: it is normal behind the queue of a busy disk.
                 holders.watchRequest(
                         holders.getOrCreate(remote.holder()),
                         () -> !finished,
+                        () -> rebuilder.isSlowerThanSiblings(chunk),
                         () -> hedgeRead(context.getRunningNanos()));
             }
+        }
+
+        private boolean isNeeded() {
+            return !finished && (mode != Mode.READ || !chunk.getFile().isDeleted());
         }
 
         /** When several holders of a stripe look slow, the cause is usually this node, and a rebuild adds load. */
@@ -145,7 +162,7 @@ public final class RangeFetcher {
                 return;
             }
             rebuildStarted = true;
-            rebuilder.rebuildRange(range, mode == Mode.READ, () -> !finished, Callback.of(this::succeed, failure -> {
+            rebuilder.rebuildRange(range, mode == Mode.READ, this::isNeeded, Callback.of(this::succeed, failure -> {
                 rebuildFailure = failure;
                 readCopy();
                 finishIfExhausted();

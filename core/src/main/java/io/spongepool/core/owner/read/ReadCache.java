@@ -5,66 +5,58 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteCounter;
-import io.spongepool.core.common.ByteSemaphore;
-import io.spongepool.core.common.Durations;
-import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.owner.session.OwnedFile;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetched and prefetched ranges of files, within one budget for the node. The ranges of a file do not overlap. */
+/**
+ * Prefetched ranges of files, within one budget for the node. The ranges of a file do not overlap. A range stays until
+ * it has been read to its end or is removed: a merge reads its files in turn, so LRU would evict the next one needed.
+ * A read that misses is fetched into the rest of the budget, at least an eighth, and is not kept.
+ */
 public final class ReadCache {
-    static final long IDLE_NANOS = 10 * Durations.SECOND;
-
     /** A range that is being fetched, or is ready. */
     static final class Extent {
-        private final ChunkRange range;
+        final ChunkRange range;
         private final List<Callback<Payload>> waiters = new ArrayList<>(1);
         private @Nullable Payload data;
-        private long lastUseNanos;
         private boolean removed;
 
         private Extent(ChunkRange range) {
             this.range = range;
         }
-
-        ChunkRange getRange() {
-            return range;
-        }
     }
 
-    private final NodeContext context;
+    private final long budgetBytes;
     private final Map<OwnedFile, NavigableMap<Long, Extent>> extentsByFile = new HashMap<>();
+    private final ByteCounter extentBytes = new ByteCounter("read cache");
+    private final FairQueue uncachedReads;
 
-    /** Least recently used first. */
-    private final Set<Extent> readyExtents = new LinkedHashSet<>();
-
-    private final ByteSemaphore buffers;
-
-    /** Includes the extents that wait for {@link #buffers}. */
-    private final ByteCounter requestedBytes = new ByteCounter("read cache");
-
-    public ReadCache(NodeContext context) {
-        this.context = context;
-        this.buffers = new ByteSemaphore("read buffers", context.settings.getReadBufferBytes());
+    public ReadCache(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+        this.uncachedReads = new FairQueue("uncached reads", () -> budgetBytes - extentBytes.get());
     }
 
     public long getUsedBytes() {
-        return Math.min(requestedBytes.get(), context.settings.getReadBufferBytes());
+        return extentBytes.get() + uncachedReads.getAcquiredBytes();
     }
 
-    /** Returns whether a prefetch fits. The last part of the budget is left to reads that a task waits for. */
-    boolean canPrefetch(long bytes) {
-        return requestedBytes.get() + bytes <= context.settings.getReadBufferBytes() / 16 * 15;
+    /** Returns the limit of all extents together. */
+    long getCapacityBytes() {
+        return budgetBytes / 8 * 7;
+    }
+
+    /** Returns the length of the longest extent that may be added. */
+    long getFreeBytes() {
+        return Math.min(getCapacityBytes() - extentBytes.get(), budgetBytes - getUsedBytes());
     }
 
     /** Returns the extent that contains {@code offset}. */
@@ -75,29 +67,44 @@ public final class ReadCache {
         return entry != null && entry.getValue().range.getFileEnd() > offset ? entry.getValue() : null;
     }
 
-    /** Returns the start of the first extent after {@code offset}. */
-    long findNextStart(OwnedFile file, long offset) {
+    /** Returns the range from {@code start} to {@code end}, the chunk's end or the next extent, whichever is first. */
+    ChunkRange clipRange(OwnedFile file, long start, long end) {
         NavigableMap<Long, Extent> extents = extentsByFile.get(file);
-        Long start = extents == null ? null : extents.higherKey(offset);
-        return start == null ? Long.MAX_VALUE : start;
+        Long nextStart = extents == null ? null : extents.higherKey(start);
+        Chunk chunk = file.findChunk(start);
+        return ChunkRange.ofFileRange(
+                chunk, start, Math.min(Math.min(end, chunk.getEndOffset()), nextStart == null ? end : nextStart));
     }
 
-    /** Adds an extent, and calls {@code loader} once the budget has room for it. */
+    /** Adds an extent that {@code loader} fills. {@code range} must fit {@link #getFreeBytes} and overlap none. */
     Extent loadExtent(ChunkRange range, Consumer<Callback<Payload>> loader) {
         Extent extent = new Extent(range);
         extentsByFile
                 .computeIfAbsent(range.chunk().getFile(), unused -> new TreeMap<>())
                 .put(range.getFileStart(), extent);
-        requestedBytes.add(range.length());
-        evictOverBudget();
-        buffers.acquire(
-                range.length(),
-                () -> loader.accept(Callback.of(data -> onLoaded(extent, data), failure -> {
-                    removeExtent(extent);
-                    releaseBuffer(extent);
-                    extent.waiters.forEach(waiter -> waiter.onFailure(failure));
-                })));
+        extentBytes.add(range.length());
+        loader.accept(Callback.of(data -> onLoaded(extent, data), failure -> {
+            removeExtent(extent);
+            extentBytes.subtract(range.length());
+            extent.waiters.forEach(waiter -> waiter.onFailure(failure));
+        }));
         return extent;
+    }
+
+    /** Calls {@code loader} once the budget has room for {@code range}, and passes its result to {@code callback}. */
+    void loadUncached(ChunkRange range, Consumer<Callback<Payload>> loader, Callback<Payload> callback) {
+        uncachedReads.acquireBytes(
+                range.chunk().getFile().getSession(),
+                range.length(),
+                () -> loader.accept(Callback.of(
+                        data -> {
+                            uncachedReads.releaseBytes(range.length());
+                            callback.onSuccess(data);
+                        },
+                        failure -> {
+                            uncachedReads.releaseBytes(range.length());
+                            callback.onFailure(failure);
+                        })));
     }
 
     /** Delivers {@code range}, a part of {@code extent}. An extent that has been read to its end is dropped. */
@@ -107,8 +114,6 @@ public final class ReadCache {
         if (slice == null) {
             extent.waiters.add(
                     Callback.of(data -> callback.onSuccess(data.slice(offset, range.length())), callback::onFailure));
-        } else {
-            markUsed(extent);
         }
         if (range.getFileEnd() == extent.range.getFileEnd()) {
             removeExtent(extent);
@@ -129,56 +134,42 @@ public final class ReadCache {
         return extent.data.slice(range.offset() - extent.range.offset(), range.length());
     }
 
-    /** Keeps the borrowed {@code data}, which a rebuild has fetched, if it fits and overlaps no extent. */
+    /** Keeps the borrowed {@code data} if its file is being prefetched, and it fits and overlaps no extent. */
     void offerRange(ChunkRange range, Payload data) {
         OwnedFile file = range.chunk().getFile();
-        if (!file.isDeleted()
-                && canPrefetch(range.length())
+        if (extentsByFile.containsKey(file)
+                && range.length() <= getFreeBytes()
                 && findExtent(file, range.getFileStart()) == null
-                && findNextStart(file, range.getFileStart()) >= range.getFileEnd()) {
+                && clipRange(file, range.getFileStart(), range.getFileEnd()).equals(range)) {
             loadExtent(range, callback -> callback.onSuccess(data.share()));
         }
     }
 
     void removeFile(OwnedFile file) {
-        NavigableMap<Long, Extent> extents = extentsByFile.get(file);
-        if (extents != null) {
-            List.copyOf(extents.values()).forEach(this::removeExtent);
-        }
+        trimFile(file, 0, 0);
     }
 
-    void onTick() {
-        while (!readyExtents.isEmpty()
-                && context.getRunningNanos() - readyExtents.iterator().next().lastUseNanos > IDLE_NANOS) {
-            removeExtent(readyExtents.iterator().next());
+    /** Removes the extents of {@code file} that end at or before {@code start}, or after {@code end}. */
+    void trimFile(OwnedFile file, long start, long end) {
+        NavigableMap<Long, Extent> extents = extentsByFile.get(file);
+        if (extents != null) {
+            for (Extent extent : List.copyOf(extents.values())) {
+                if (extent.range.getFileEnd() <= start || extent.range.getFileEnd() > end) {
+                    removeExtent(extent);
+                }
+            }
         }
     }
 
     private void onLoaded(Extent extent, Payload data) {
-        boolean retained = !extent.removed;
-        if (retained) {
+        if (extent.removed) {
+            extentBytes.subtract(extent.range.length());
+        } else {
             extent.data = data.share();
-            markUsed(extent);
         }
         extent.waiters.forEach(waiter -> waiter.onSuccess(data));
         extent.waiters.clear();
         data.release();
-        if (!retained) {
-            releaseBuffer(extent);
-        }
-        evictOverBudget();
-    }
-
-    private void markUsed(Extent extent) {
-        extent.lastUseNanos = context.getRunningNanos();
-        readyExtents.remove(extent);
-        readyExtents.add(extent);
-    }
-
-    private void evictOverBudget() {
-        while (requestedBytes.get() > context.settings.getReadBufferBytes() && !readyExtents.isEmpty()) {
-            removeExtent(readyExtents.iterator().next());
-        }
     }
 
     /** Makes an extent unavailable to new reads. One that is loading keeps its buffer until it has been delivered. */
@@ -196,13 +187,7 @@ public final class ReadCache {
         if (extent.data != null) {
             extent.data.release();
             extent.data = null;
-            readyExtents.remove(extent);
-            releaseBuffer(extent);
+            extentBytes.subtract(extent.range.length());
         }
-    }
-
-    private void releaseBuffer(Extent extent) {
-        requestedBytes.subtract(extent.range.length());
-        buffers.release(extent.range.length());
     }
 }

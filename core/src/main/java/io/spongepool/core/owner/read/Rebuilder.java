@@ -22,6 +22,8 @@ public final class Rebuilder {
     public static final Failure CORRUPT_SIBLING =
             new Failure(Failure.Kind.UNAVAILABLE, "another member of the stripe is corrupt");
 
+    private static final int SLOW_FACTOR = 4;
+
     private final NodeContext context;
     private final HolderTable holders;
     private final CopyLedger ledger;
@@ -54,6 +56,21 @@ public final class Rebuilder {
         return chunk.isDamaged()
                 || (chunk.getLocation() instanceof Location.Remote remote
                         && holders.getOrCreate(remote.holder()).isSuspect(context.getNanos()));
+    }
+
+    /**
+     * Returns whether the chunk's source is much slower than the sources of all its siblings. Disks that are equally
+     * busy never are, so a rebuild does not add to their load. See journal/slow-holders.md.
+     */
+    boolean isSlowerThanSiblings(Chunk chunk) {
+        ReadSource source = copyReader.findSource(chunk);
+        long excessNanos = source == null ? 0 : source.getExpectedLatencyNanos() - holders.getHedgeDelayNanos();
+        if (excessNanos <= 0 || !hasHealthySiblings(chunk)) {
+            return false;
+        }
+        return listSiblings(chunk).stream()
+                .map(copyReader::findSource)
+                .allMatch(sibling -> sibling == null || SLOW_FACTOR * sibling.getPeakLatencyNanos() < excessNanos);
     }
 
     public boolean hasHealthySiblings(Chunk chunk) {
@@ -91,7 +108,7 @@ public final class Rebuilder {
                 });
         buffers.acquire(bytes, () -> {
             if (isNeeded.getAsBoolean()) {
-                readInputs(range, inputs, cacheLaterChunks, completion);
+                readInputs(range, inputs, cacheLaterChunks, isNeeded, completion);
             } else {
                 completion.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "the rebuild was canceled"));
             }
@@ -99,7 +116,11 @@ public final class Rebuilder {
     }
 
     private void readInputs(
-            ChunkRange range, List<ChunkRange> inputs, boolean cacheLaterChunks, Callback<Payload> callback) {
+            ChunkRange range,
+            List<ChunkRange> inputs,
+            boolean cacheLaterChunks,
+            BooleanSupplier isNeeded,
+            Callback<Payload> callback) {
         List<Location> locations =
                 inputs.stream().map(input -> input.chunk().getLocation()).toList();
         PayloadCollector collector = new PayloadCollector(
@@ -124,6 +145,7 @@ public final class Rebuilder {
                     && !isSuspect(input.chunk())) {
                 copyReader.readRange(
                         input,
+                        isNeeded,
                         Callback.of(
                                 data -> {
                                     cache.offerRange(input, data);
@@ -131,7 +153,7 @@ public final class Rebuilder {
                                 },
                                 inputCallback::onFailure));
             } else {
-                copyReader.readRange(input, inputCallback);
+                copyReader.readRange(input, isNeeded, inputCallback);
             }
         }
     }

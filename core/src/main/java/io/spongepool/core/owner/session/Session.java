@@ -42,8 +42,6 @@ public final class Session {
 
     private TierBytes writtenBytes = TierBytes.ZERO;
     private TierBytes storedBytes = TierBytes.ZERO;
-    /** Whether a file was read to its end since the last one was opened, which a merge does not do. */
-    private boolean finishedReadingFile;
 
     private boolean attached;
     private long detachNanos;
@@ -104,14 +102,6 @@ public final class Session {
 
     void setStoredBytes(TierBytes storedBytes) {
         this.storedBytes = storedBytes;
-    }
-
-    public boolean hasFinishedReadingFile() {
-        return finishedReadingFile;
-    }
-
-    public void setFinishedReadingFile(boolean finishedReadingFile) {
-        this.finishedReadingFile = finishedReadingFile;
     }
 
     public boolean isAttached() {

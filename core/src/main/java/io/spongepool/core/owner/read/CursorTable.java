@@ -1,0 +1,210 @@
+package io.spongepool.core.owner.read;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The files that are being read sequentially, and each one's share of the cache. The shares add up to the capacity:
+ * 3/8 is divided by session and then by file, 3/8 by file, and 1/4 by recently read bytes. See journal/wide-merges.md.
+ */
+final class CursorTable {
+    static final long IDLE_NANOS = 10 * Durations.SECOND;
+
+    /** An idle file expires once its session has read this many capacities, which bounds the bytes fetched twice. */
+    private static final int EXPIRY_CAPACITY_COUNT = 8;
+
+    private static final class SessionState {
+        int openCount;
+        int unopenedCount;
+        long unopenedBytes;
+        long readBytes;
+        long readBytesAtLastOpen;
+        long lastReadNanos;
+
+        /** Whether a file was read to its end since the last one was opened, which a merge does not do. */
+        boolean fileFinished;
+
+        boolean merging;
+    }
+
+    /** The sequential access to one file, or the prefetched start of a file that has not been read yet. */
+    static final class Cursor {
+        final OwnedFile file;
+
+        /** Where prefetch continues. */
+        long prefetchOffset;
+
+        private final SessionState session;
+        private long nextOffset;
+
+        /** The length of the last read, or 0 before the first. */
+        private int requestBytes;
+
+        private long unopenedBytes;
+        private long sequentialBytes;
+        private long lastUseNanos;
+        private long sessionBytesAtLastUse;
+        private long totalBytesAtLastUse;
+
+        /** The bytes of earlier reads, each decayed by the bytes that the node has read since. */
+        private long recentBytes;
+
+        private Cursor(OwnedFile file, SessionState session) {
+            this.file = file;
+            this.session = session;
+        }
+
+        long getNextOffset() {
+            return nextOffset;
+        }
+
+        int getRequestBytes() {
+            return requestBytes;
+        }
+
+        /** Returns the bytes read since the last seek. */
+        long getSequentialBytes() {
+            return sequentialBytes;
+        }
+
+        boolean isOpen() {
+            return requestBytes > 0;
+        }
+    }
+
+    private final long capacityBytes;
+    private final Map<OwnedFile, Cursor> cursors = new LinkedHashMap<>();
+    private final Map<Session, SessionState> sessions = new HashMap<>();
+    private int openCount;
+    private int readingSessionCount;
+    private long totalBytes;
+
+    CursorTable(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Records a read. {@code cached} tells alternating sequential readers of one file from a seek. */
+    Cursor advanceCursor(OwnedFile file, long offset, int length, boolean cached, long nowNanos) {
+        Cursor cursor = cursors.get(file);
+        if (cursor == null) {
+            cursor = addUnopenedFile(file, 0, nowNanos);
+        }
+        SessionState session = cursor.session;
+        if (!cursor.isOpen()) {
+            updateCounts(cursor, -1);
+            cursor.requestBytes = length;
+            updateCounts(cursor, 1);
+            session.merging = !session.fileFinished;
+            session.fileFinished = false;
+            session.readBytesAtLastOpen = session.readBytes;
+        } else {
+            cursor.recentBytes = decayBytes(cursor, cursor.recentBytes + cursor.requestBytes);
+        }
+        if (offset != cursor.nextOffset) {
+            cursor.prefetchOffset = 0;
+            cursor.sequentialBytes = cached ? cursor.sequentialBytes : 0;
+        }
+        cursor.nextOffset = offset + length;
+        cursor.requestBytes = length;
+        cursor.sequentialBytes += length;
+        totalBytes += length;
+        session.readBytes += length;
+        session.lastReadNanos = nowNanos;
+        session.fileFinished |= cursor.nextOffset == file.getLength();
+        markUsed(cursor, nowNanos);
+        return cursor;
+    }
+
+    /** Records that the first {@code prefetchedBytes} of {@code file}, which has no cursor, are cached. */
+    Cursor addUnopenedFile(OwnedFile file, long prefetchedBytes, long nowNanos) {
+        Cursor cursor = new Cursor(file, sessions.computeIfAbsent(file.getSession(), unused -> new SessionState()));
+        cursor.unopenedBytes = prefetchedBytes;
+        cursors.put(file, cursor);
+        updateCounts(cursor, 1);
+        markUsed(cursor, nowNanos);
+        return cursor;
+    }
+
+    boolean contains(Cursor cursor) {
+        return cursor.equals(cursors.get(cursor.file));
+    }
+
+    void removeCursor(OwnedFile file) {
+        Cursor cursor = cursors.remove(file);
+        if (cursor != null) {
+            updateCounts(cursor, -1);
+        }
+    }
+
+    void removeIdleSessions(long nowNanos) {
+        sessions.values()
+                .removeIf(session -> session.openCount + session.unopenedCount == 0
+                        && nowNanos - session.lastReadNanos > IDLE_NANOS);
+    }
+
+    Collection<Cursor> getCursors() {
+        return cursors.values();
+    }
+
+    int getOpenCount() {
+        return openCount;
+    }
+
+    /** A slow, wide merge reads each file rarely, so a file's own idle time is not enough. */
+    boolean isExpired(Cursor cursor, long nowNanos) {
+        return nowNanos - cursor.lastUseNanos > IDLE_NANOS
+                && (nowNanos - cursor.session.lastReadNanos > IDLE_NANOS
+                        || cursor.session.readBytes - cursor.sessionBytesAtLastUse
+                                > EXPIRY_CAPACITY_COUNT * capacityBytes);
+    }
+
+    /** Returns how many bytes the file of the open {@code cursor} may have in the cache. */
+    long getShareBytes(Cursor cursor) {
+        SessionState session = cursor.session;
+        long sessionBytes =
+                capacityBytes / 8 * 3 / readingSessionCount + capacityBytes / 8 * 3 * session.openCount / openCount;
+        // While a merge opens its files, the first ones leave room for those that follow.
+        boolean opening = session.merging && session.readBytes - session.readBytesAtLastOpen < capacityBytes / 8;
+        long fileBytes = opening
+                ? sessionBytes
+                        / Math.max(
+                                session.openCount,
+                                cursor.file.getSession().getFiles().size())
+                : Math.max(sessionBytes / 2, sessionBytes - session.unopenedBytes) / session.openCount;
+        return fileBytes + decayBytes(cursor, cursor.recentBytes);
+    }
+
+    /** Returns how many more bytes the session of the open {@code cursor} may prefetch from unread files. */
+    long getUnopenedFreeBytes(Cursor cursor) {
+        return capacityBytes / 4 / readingSessionCount - cursor.session.unopenedBytes;
+    }
+
+    private long decayBytes(Cursor cursor, long bytes) {
+        long elapsedBytes = totalBytes - cursor.totalBytesAtLastUse + cursor.requestBytes;
+        return (long) (bytes * StrictMath.exp(-4.0 * elapsedBytes / capacityBytes));
+    }
+
+    private void markUsed(Cursor cursor, long nowNanos) {
+        cursor.lastUseNanos = nowNanos;
+        cursor.sessionBytesAtLastUse = cursor.session.readBytes;
+        cursor.totalBytesAtLastUse = totalBytes;
+    }
+
+    private void updateCounts(Cursor cursor, int sign) {
+        SessionState session = cursor.session;
+        if (cursor.isOpen()) {
+            readingSessionCount -= Integer.signum(session.openCount);
+            session.openCount += sign;
+            readingSessionCount += Integer.signum(session.openCount);
+            openCount += sign;
+        } else {
+            session.unopenedCount += sign;
+            session.unopenedBytes += sign * cursor.unopenedBytes;
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package io.spongepool.core.owner.read;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.owner.read.CursorTable.Cursor;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Fills the cache ahead of sequential readers, within their shares, and removes what they no longer use. */
+final class Prefetcher {
+    private static final long MAX_PREFETCH_CHUNKS = 48;
+    private static final int INITIAL_PREFETCH_CHUNKS = 2;
+    private static final int PREFETCH_GROWTH_FACTOR = 4;
+    private static final int PREFETCHED_FILES_PER_OPEN = 64;
+    private static final long MEMORY_PREFETCH_NANOS = 25 * Durations.MILLISECOND;
+    private static final long MIN_MEMORY_PREFETCH_BYTES = 16 << 20;
+
+    /** Below this length a transfer costs more for its message than for its bytes, so a share is not split in two. */
+    private static final int MIN_ALIGNED_TRANSFER_BYTES = 32 << 10;
+
+    private final NodeContext context;
+    private final ReadCache cache;
+    private final CursorTable cursors;
+    private final BiConsumer<ChunkRange, Callback<Payload>> loader;
+
+    /** A file has been refused a part of its share since the last tick. */
+    private boolean shareRefused;
+
+    private long lastExpiryNanos;
+
+    Prefetcher(NodeContext context, ReadCache cache, BiConsumer<ChunkRange, Callback<Payload>> loader) {
+        this.context = context;
+        this.cache = cache;
+        this.cursors = new CursorTable(cache.getCapacityBytes() - getReserveBytes());
+        this.loader = loader;
+    }
+
+    /** Call before a sequential read is served, and {@link #finishRead} after it. */
+    Cursor startRead(OwnedFile file, long offset, int length) {
+        file.getSession().getUnreadFiles().remove(file);
+        return cursors.advanceCursor(
+                file, offset, length, cache.findExtent(file, offset) != null, context.getRunningNanos());
+    }
+
+    /** Loads {@code part}, which is not cached, up to the end of its aligned transfer, if that fits the share. */
+    ReadCache.@Nullable Extent loadEnclosingTransfer(Cursor cursor, ChunkRange part) {
+        long transferBytes = getAlignedTransferBytes(cursors.getShareBytes(cursor));
+        if (transferBytes == 0) {
+            return null;
+        }
+        ChunkRange range = cache.clipRange(
+                cursor.file, part.getFileStart(), alignTransferEnd(part.chunk(), part.getFileEnd() - 1, transferBytes));
+        return range.length() > part.length() && range.length() <= getUnreservedBytes() ? loadExtent(range) : null;
+    }
+
+    void finishRead(Cursor cursor, long offset) {
+        // The read's callback may have run already, and deleted or finished the file.
+        if (!cursors.contains(cursor)) {
+            return;
+        }
+        long shareBytes = cursors.getShareBytes(cursor);
+        prefetchAfterCursor(cursor, shareBytes);
+        if (offset == 0) {
+            prefetchUnreadFiles(cursor, shareBytes);
+        }
+        if (cursor.getNextOffset() == cursor.file.getLength()) {
+            forgetFile(cursor.file);
+        }
+    }
+
+    void forgetFile(OwnedFile file) {
+        file.getSession().getUnreadFiles().remove(file);
+        cursors.removeCursor(file);
+        cache.removeFile(file);
+    }
+
+    void onTick() {
+        long nowNanos = context.getRunningNanos();
+        if (!shareRefused && nowNanos - lastExpiryNanos < Durations.SECOND) {
+            return;
+        }
+        lastExpiryNanos = nowNanos;
+        for (Cursor cursor : List.copyOf(cursors.getCursors())) {
+            if (cursors.isExpired(cursor, nowNanos)) {
+                forgetFile(cursor.file);
+            } else if (shareRefused && cursor.isOpen()) {
+                // An active reader returns its excess by reading it, so only a large excess is worth a second fetch.
+                long end =
+                        cursor.getNextOffset() + 2 * Math.max(cursors.getShareBytes(cursor), cursor.getRequestBytes());
+                cache.trimFile(cursor.file, cursor.getNextOffset(), end);
+                cursor.prefetchOffset = 0;
+            }
+        }
+        shareRefused = false;
+        cursors.removeIdleSessions(nowNanos);
+    }
+
+    private void prefetchAfterCursor(Cursor cursor, long shareBytes) {
+        long offset = cursor.getNextOffset();
+        long initialBytes = cursor.getSequentialBytes() == offset ? getInitialDepthBytes() : 0;
+        long depthBytes = Math.min(
+                initialBytes + PREFETCH_GROWTH_FACTOR * cursor.getSequentialBytes(),
+                getMaxDepthBytes(cursor.file.getSession()));
+        // The part of an extent that has been read still occupies the share.
+        ReadCache.Extent current = cache.findExtent(cursor.file, offset);
+        long shareEnd = (current == null ? offset : current.range.getFileStart()) + shareBytes;
+        long start = Math.max(offset, cursor.prefetchOffset);
+        long transferBytes = getAlignedTransferBytes(shareBytes);
+        if (transferBytes > 0) {
+            start = prefetchRange(cursor.file, start, offset + depthBytes, shareEnd, transferBytes);
+        }
+        long requestBytes = cursor.getRequestBytes();
+        if (start < offset + requestBytes) {
+            // Whole requests leave no remainder that occupies the share while the next transfer is needed. If not
+            // even one fits the share, the files that come first get it.
+            long requestCount = Math.min(shareEnd - offset, depthBytes) / requestBytes;
+            long end = offset + Math.max(1, requestCount) * requestBytes;
+            if (end - start <= getUnreservedBytes()) {
+                start = prefetchRange(cursor.file, start, end, end, 0);
+            } else if (requestCount > 0) {
+                shareRefused = true;
+                end = offset
+                        + Math.max(1, Math.min(requestCount, getReserveBytes() / cursors.getOpenCount() / requestBytes))
+                                * requestBytes;
+                start = prefetchRange(cursor.file, start, end, end, 0);
+            }
+        }
+        cursor.prefetchOffset = start;
+    }
+
+    /** A merge opens its runs one after another, and would otherwise wait for the start of each in turn. */
+    private void prefetchUnreadFiles(Cursor opened, long shareBytes) {
+        long headBytes =
+                Math.max(opened.getRequestBytes(), Long.highestOneBit(Math.min(shareBytes, getInitialDepthBytes())));
+        Set<OwnedFile> files = opened.file.getSession().getUnreadFiles();
+        for (int count = 0; count < PREFETCHED_FILES_PER_OPEN && !files.isEmpty(); count++) {
+            OwnedFile file = files.iterator().next();
+            long length = Math.min(headBytes, file.getLength());
+            if (length > Math.min(cursors.getUnopenedFreeBytes(opened), getUnreservedBytes())) {
+                return;
+            }
+            files.remove(file);
+            long startFreeBytes = cache.getFreeBytes();
+            prefetchRange(file, 0, length, length, 0);
+            cursors.addUnopenedFile(file, startFreeBytes - cache.getFreeBytes(), context.getRunningNanos());
+        }
+    }
+
+    /**
+     * Loads the transfers that start from {@code start} before {@code end} and do not extend beyond {@code maxEnd}, and
+     * returns the offset reached. They are aligned to {@code transferBytes} in their chunk; if that is 0, they are cut at
+     * {@code end}.
+     */
+    private long prefetchRange(OwnedFile file, long start, long end, long maxEnd, long transferBytes) {
+        long position = start;
+        while (position < Math.min(file.getLength(), Math.min(end, maxEnd))) {
+            Chunk chunk = file.findChunk(position);
+            ReadCache.Extent extent = cache.findExtent(file, position);
+            if (extent != null) {
+                position = extent.range.getFileEnd();
+            } else if (chunk.getLocation() instanceof Location.Staged) {
+                // It may leave this node before it is read, so the next read looks again.
+                break;
+            } else if (chunk.isInLocalMemory()) {
+                position = chunk.getEndOffset();
+            } else {
+                ChunkRange range = cache.clipRange(
+                        file, position, transferBytes == 0 ? end : alignTransferEnd(chunk, position, transferBytes));
+                if (range.getFileEnd() > maxEnd) {
+                    break;
+                }
+                if (range.length() > (transferBytes == 0 ? cache.getFreeBytes() : getUnreservedBytes())) {
+                    shareRefused = true;
+                    break;
+                }
+                position = loadExtent(range).range.getFileEnd();
+            }
+        }
+        return position;
+    }
+
+    private ReadCache.Extent loadExtent(ChunkRange range) {
+        return cache.loadExtent(range, callback -> loader.accept(range, callback));
+    }
+
+    /** Returns the part of the cache that only holds files' next requests, while other files exceed their shares. */
+    private long getReserveBytes() {
+        return cache.getCapacityBytes() / 8;
+    }
+
+    private long getUnreservedBytes() {
+        return cache.getFreeBytes() - getReserveBytes();
+    }
+
+    private long getInitialDepthBytes() {
+        return INITIAL_PREFETCH_CHUNKS * (long) context.settings.getChunkBytes();
+    }
+
+    /** Disks need a deep queue. Remote memory needs only enough to fill the link, and more would occupy memory. */
+    private long getMaxDepthBytes(Session session) {
+        long maxBytes = MAX_PREFETCH_CHUNKS * (long) Math.max(context.settings.getChunkBytes(), 128 << 10);
+        if (session.getStoredBytes().localDisk() + session.getStoredBytes().remoteDisk() > 0) {
+            return maxBytes;
+        }
+        long budgetBytes = Math.max(
+                MIN_MEMORY_PREFETCH_BYTES,
+                Durations.getBytesIn(MEMORY_PREFETCH_NANOS, context.settings.getLinkBytesPerSecond()));
+        return Math.min(maxBytes, Math.max(getInitialDepthBytes(), budgetBytes / cursors.getOpenCount()));
+    }
+
+    /** Returns the power of two of which two fit {@code shareBytes}, or 0 if such transfers would be too short. */
+    private long getAlignedTransferBytes(long shareBytes) {
+        long transferBytes = Long.highestOneBit(shareBytes / 2);
+        return transferBytes >= Math.min(MIN_ALIGNED_TRANSFER_BYTES, context.settings.getChunkBytes())
+                ? transferBytes
+                : 0;
+    }
+
+    /** Returns the end of the aligned transfer that contains {@code offset}. */
+    private static long alignTransferEnd(Chunk chunk, long offset, long transferBytes) {
+        return chunk.getOffset() + ((offset - chunk.getOffset()) / transferBytes + 1) * transferBytes;
+    }
+}

@@ -1,0 +1,85 @@
+package io.spongepool.core.owner.read;
+
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.status.Metric;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** The window and the measured latency of reads from one holder or from the local disks. */
+final class ReadSource {
+    /** A read that has been started. */
+    final class Transfer {
+        private final long startNanos = context.getNanos();
+        private final int length;
+
+        private Transfer(int length) {
+            this.length = length;
+        }
+
+        /** Call exactly once, after a failure too. */
+        void finish() {
+            transfers.remove(this);
+            lastProgressNanos = context.getNanos();
+            long latencyNanos = lastProgressNanos - startNanos;
+            meanLatencyNanos += (latencyNanos - meanLatencyNanos) / 4;
+            peakLatencyNanos = Math.max(latencyNanos, peakLatencyNanos - peakLatencyNanos / 8);
+            window.releaseBytes(length);
+        }
+    }
+
+    private final NodeContext context;
+    private final FairQueue window;
+
+    /** Oldest first. */
+    private final Set<Transfer> transfers = new LinkedHashSet<>();
+
+    private long meanLatencyNanos;
+    private long peakLatencyNanos;
+    private long lastProgressNanos;
+
+    ReadSource(NodeContext context, LongSupplier windowBytes) {
+        this.context = context;
+        this.window = new FairQueue("read window", windowBytes);
+        this.lastProgressNanos = context.getNanos();
+    }
+
+    /** Runs {@code read} once the window has room, unless {@code tryCancel} succeeds at that time. */
+    void enqueueRead(ChunkRange range, BooleanSupplier tryCancel, Consumer<Transfer> read) {
+        window.acquireBytes(range.chunk().getFile().getSession(), range.length(), () -> {
+            if (tryCancel.getAsBoolean()) {
+                window.releaseBytes(range.length());
+                return;
+            }
+            Transfer transfer = new Transfer(range.length());
+            transfers.add(transfer);
+            context.metrics.add(Metric.FETCHED_BYTES_TOTAL, range.length());
+            read.accept(transfer);
+        });
+    }
+
+    boolean isIdle() {
+        return transfers.isEmpty();
+    }
+
+    /** Returns the time since a read last finished. */
+    long getProgressAgeNanos() {
+        return context.getNanos() - lastProgressNanos;
+    }
+
+    long getExpectedLatencyNanos() {
+        return Math.max(meanLatencyNanos, getOldestAgeNanos());
+    }
+
+    /** Returns about the highest latency among the last 8 reads and the pending ones. */
+    long getPeakLatencyNanos() {
+        return Math.max(peakLatencyNanos, getOldestAgeNanos());
+    }
+
+    private long getOldestAgeNanos() {
+        return isIdle() ? 0 : context.getNanos() - transfers.iterator().next().startNanos;
+    }
+}

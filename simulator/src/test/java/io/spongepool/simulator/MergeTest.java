@@ -1,0 +1,241 @@
+package io.spongepool.simulator;
+
+import static io.spongepool.core.common.Durations.MILLISECOND;
+import static io.spongepool.core.common.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.ReadMode;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.status.Metric;
+import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.NodeParameters;
+import io.spongepool.simulator.model.SimulatedNetwork;
+import io.spongepool.simulator.model.SimulatedNode;
+import io.spongepool.simulator.model.SimulatedNode.Hardware;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bounds the time of merges, in virtual time, and the bytes that they fetch. */
+class MergeTest {
+    private static final int CHUNK_BYTES = 256 << 10;
+    private static final int BUFFER_CHUNKS = 64;
+    private static final int BLOCK_BYTES = 4096;
+    private static final int MIB = 1 << 20;
+    private static final long LINK_RATE = 1_000_000_000;
+    private static final long DISK_RATE = 50 * MIB;
+
+    private final EventQueue queue = new EventQueue(1);
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<Failure> failures = new ArrayList<>();
+    private int taskCount;
+
+    /** A task that has written runs and reads them in turn, one request at a time. */
+    private final class Merge {
+        private final SimulatedClient client;
+        private final int runCount;
+        private final int runBytes;
+        private int requestBytes;
+        private long pauseNanos;
+        private long requestIndex;
+        private long startNanos;
+        private long elapsedNanos = -1;
+
+        Merge(int nodeIndex, int runCount, int runBytes) {
+            this.client = new SimulatedClient(nodes.get(nodeIndex), ++taskCount, failures::add);
+            this.runCount = runCount;
+            this.runBytes = runBytes;
+            for (int fileId = 0; fileId < runCount; fileId++) {
+                for (int offset = 0; offset < runBytes; offset += CHUNK_BYTES) {
+                    int length = Math.min(CHUNK_BYTES, runBytes - offset);
+                    client.append(
+                            fileId, offset, length, offset + length == runBytes, Callback.of(end -> {}, failures::add));
+                    assertThat(queue.runUntil(() -> !client.hasPendingRequests(), 60 * SECOND))
+                            .isTrue();
+                }
+            }
+            queue.runFor(2 * SECOND);
+        }
+
+        Merge start(int requestBytes, long pauseNanos) {
+            this.requestBytes = requestBytes;
+            this.pauseNanos = pauseNanos;
+            requestIndex = 0;
+            elapsedNanos = -1;
+            startNanos = queue.getNanos();
+            readNextRange();
+            return this;
+        }
+
+        private void readNextRange() {
+            long offset = requestIndex / runCount * requestBytes;
+            if (offset >= runBytes) {
+                elapsedNanos = queue.getNanos() - startNanos;
+                return;
+            }
+            client.read(
+                    requestIndex++ % runCount,
+                    offset,
+                    (int) Math.min(requestBytes, runBytes - offset),
+                    ReadMode.SEQUENTIAL,
+                    Callback.of(
+                            correct -> {
+                                assertThat(correct).isTrue();
+                                queue.schedule(pauseNanos, this::readNextRange);
+                            },
+                            failures::add));
+        }
+
+        /** Returns the duration of the merge in nanoseconds. */
+        long awaitEnd() {
+            assertThat(queue.runUntil(() -> elapsedNanos >= 0, 3600 * SECOND)).isTrue();
+            return elapsedNanos;
+        }
+    }
+
+    @AfterEach
+    void checkFailures() {
+        assertThat(failures).isEmpty();
+    }
+
+    /** The buffer has 16 MiB, so 1,250 runs correspond to 10,000 with the default. */
+    @ParameterizedTest
+    @CsvSource({"125, 1.5", "1250, 2", "2500, 2"})
+    void mergesManyRunsAlmostAsFastAsFew(int runCount, double maxSlowdown) {
+        startCluster(1, 1024L * MIB);
+        long narrowNanos = createMerge(12, 120 * MIB).start(BLOCK_BYTES, 10_000).awaitEnd();
+        long wideNanos =
+                createMerge(runCount, 120 * MIB).start(BLOCK_BYTES, 10_000).awaitEnd();
+        assertThat((double) wideNanos / narrowNanos).isLessThan(maxSlowdown);
+        assertThat(getAmplification()).isLessThan(1.05);
+    }
+
+    /** In the slow merge, each run is idle for longer than the idle timeout. */
+    @ParameterizedTest
+    @CsvSource({"8000, 0", "1000, 20"})
+    void fetchesEachByteOnceBeyondTheBufferAndInSlowMerges(int runCount, long pauseMillis) {
+        startCluster(1, 1024L * MIB);
+        new Merge(0, runCount, 6 * BLOCK_BYTES)
+                .start(BLOCK_BYTES, pauseMillis * MILLISECOND)
+                .awaitEnd();
+        assertThat(getAmplification()).isLessThan(1.05);
+    }
+
+    @Test
+    void sharesTheBufferAmongConcurrentMerges() {
+        startCluster(1, 1024L * MIB);
+        List<Merge> merges = List.of(createMerge(4, 60 * MIB), createMerge(300, 60 * MIB), createMerge(900, 60 * MIB));
+        long aloneNanos = merges.get(0).start(BLOCK_BYTES, 10_000).awaitEnd();
+        for (Merge merge : merges) {
+            merge.start(BLOCK_BYTES, 10_000);
+            queue.runFor(20 * MILLISECOND);
+        }
+        for (Merge merge : merges) {
+            assertThat(merge.awaitEnd()).isLessThan(3 * aloneNanos);
+        }
+        assertThat(getAmplification()).isLessThan(1.2);
+    }
+
+    @Test
+    void takesBackTheBufferOfAStalledReaderAndFreesItWhenIdle() {
+        startCluster(1, 1024L * MIB);
+        Merge active = createMerge(100, 120 * MIB);
+        long aloneNanos = active.start(BLOCK_BYTES, 30_000).awaitEnd();
+        Merge stalled = createMerge(1, 100 * MIB).start(CHUNK_BYTES, 0);
+        queue.runFor(60 * MILLISECOND);
+        stalled.pauseNanos = 3600 * SECOND;
+        queue.runFor(SECOND);
+        assertThat(active.start(BLOCK_BYTES, 30_000).awaitEnd()).isLessThan(aloneNanos * 3 / 2);
+        queue.runFor(12 * SECOND);
+        assertThat(getMetric(Metric.READ_BUFFER_BYTES)).isZero();
+    }
+
+    @Test
+    void servesASmallTaskAheadOfALargeTasksPrefetch() {
+        startCluster(1, 0);
+        Merge small = new Merge(0, 1, 16 * BLOCK_BYTES);
+        createMerge(8, 200 * MIB).start(CHUNK_BYTES, 0);
+        nodes.forEach(node -> node.disk.device.bytesPerSecond = DISK_RATE / 5);
+        queue.runFor(SECOND);
+        long nanos = small.start(16 * BLOCK_BYTES, 0).awaitEnd();
+        assertThat(nanos).isLessThan(450 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 150, 5000})
+    void rebuildsTheChunksOfASlowDiskUntilItRecovers(int slowdown) {
+        startCluster(1, 0);
+        Merge merge = createMerge(4, 600 * MIB);
+        long normalNanos = merge.start(CHUNK_BYTES, 0).awaitEnd();
+        assertThat(getMetric(Metric.REBUILT_BYTES_TOTAL)).isZero();
+        nodes.get(3).disk.device.bytesPerSecond = DISK_RATE / slowdown;
+        long slowNanos = merge.start(CHUNK_BYTES, 0).awaitEnd();
+        assertThat(slowNanos).isLessThan(normalNanos * 5 / 2);
+
+        nodes.get(3).disk.device.bytesPerSecond = DISK_RATE;
+        queue.runFor(slowdown > 150 ? 600 * SECOND : 5 * SECOND);
+        long startBytes = getMetric(Metric.REBUILT_BYTES_TOTAL);
+        merge.start(CHUNK_BYTES, 0).awaitEnd();
+        assertThat(getMetric(Metric.REBUILT_BYTES_TOTAL) - startBytes).isLessThan(20 * MIB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 25})
+    void rebuildsAlmostNothingWhenAllDisksAreEquallyBusy(int slowdown) {
+        startCluster(8, 0);
+        List<Merge> merges = new ArrayList<>();
+        for (int nodeIndex = 0; nodeIndex < 8; nodeIndex++) {
+            merges.add(new Merge(nodeIndex, 6, (8 + nodeIndex) * MIB));
+        }
+        nodes.forEach(node -> node.disk.device.bytesPerSecond = DISK_RATE / slowdown);
+        merges.forEach(merge -> merge.start(CHUNK_BYTES, 0));
+        merges.forEach(Merge::awaitEnd);
+        assertThat(getAmplification()).isLessThan(1.02);
+    }
+
+    /** Starts owners without storage, and six holders. */
+    private void startCluster(int ownerCount, long holderPoolBytes) {
+        SimulatedNetwork network = new SimulatedNetwork(queue);
+        var settings = new NodeParameters(
+                List.of("n1"),
+                CHUNK_BYTES,
+                8,
+                BUFFER_CHUNKS,
+                48,
+                true,
+                Duration.ofSeconds(1),
+                Long.MAX_VALUE,
+                LINK_RATE);
+        for (int index = 0; index < ownerCount + 6; index++) {
+            nodes.add(new SimulatedNode(
+                    queue,
+                    network,
+                    new NodeInfo("n" + index, "m" + index, "r0"),
+                    settings,
+                    index < ownerCount
+                            ? new Hardware(0, 0, DISK_RATE)
+                            : new Hardware(holderPoolBytes, 1L << 36, DISK_RATE)));
+        }
+        nodes.forEach(SimulatedNode::start);
+        queue.runFor(5 * SECOND);
+    }
+
+    private Merge createMerge(int runCount, int totalBytes) {
+        return new Merge(0, runCount, totalBytes / runCount / BLOCK_BYTES * BLOCK_BYTES);
+    }
+
+    private double getAmplification() {
+        return (double) getMetric(Metric.FETCHED_BYTES_TOTAL) / getMetric(Metric.READ_BYTES_TOTAL);
+    }
+
+    private long getMetric(Metric metric) {
+        return nodes.stream().mapToLong(node -> node.getStatus().get(metric)).sum();
+    }
+}
