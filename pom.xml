@@ -23,6 +23,8 @@
     <module>spark/runtime-3.5</module>
     <module>spark</module>
     <module>pig</module>
+    <module>tez</module>
+    <module>hive</module>
     <module>simulator</module>
     <module>bench</module>
     <module>report</module>
@@ -89,6 +91,16 @@
       <dependency>
         <groupId>io.spongepool</groupId>
         <artifactId>spongepool-pig</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spongepool</groupId>
+        <artifactId>spongepool-tez</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spongepool</groupId>
+        <artifactId>spongepool-hive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -31,6 +31,10 @@
     </dependency>
     <dependency>
       <groupId>io.spongepool</groupId>
+      <artifactId>spongepool-hive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spongepool</groupId>
       <artifactId>spongepool-demo</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -30,7 +30,7 @@ stage_installation() {
   for module in "${@:2}"; do
     copy_program "$destination" "$module"
   done
-  for module in protocol client hadoop spark pig; do
+  for module in protocol client hadoop spark pig tez hive; do
     copy_adapter "$destination" "$module"
   done
   [[ ! -f $class_list ]] || install --mode=644 "$class_list" "$destination/lib"

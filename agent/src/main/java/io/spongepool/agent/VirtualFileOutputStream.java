@@ -7,10 +7,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 
 /** An append-only stream that has the type that engines expect, but no open file descriptor. */
-abstract class VirtualFileOutputStream extends FileOutputStream {
+public abstract class VirtualFileOutputStream extends FileOutputStream {
     private final File file;
 
-    VirtualFileOutputStream(File file) {
+    protected VirtualFileOutputStream(File file) {
         super(new FileDescriptor());
         this.file = file;
     }

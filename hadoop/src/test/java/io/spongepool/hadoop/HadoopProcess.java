@@ -74,6 +74,10 @@ public final class HadoopProcess implements AutoCloseable {
         waitUntil(() -> !process.isAlive() && process.exitValue() == expectedExitCode);
     }
 
+    public boolean isAlive() {
+        return process.isAlive();
+    }
+
     public String readLog() {
         try {
             return Files.readString(logFile, ISO_8859_1);

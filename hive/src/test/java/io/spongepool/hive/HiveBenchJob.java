@@ -1,0 +1,32 @@
+package io.spongepool.hive;
+
+import io.spongepool.tez.BenchCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The job of the scenario {@code hive}. With a number of rows as its argument, it writes the tables instead. */
+public final class HiveBenchJob {
+    private static final int ROWS_PER_FILE = 250_000;
+
+    private HiveBenchJob() {}
+
+    public static void main(String[] arguments) throws Exception {
+        long rowCount = arguments.length > 0 ? Long.parseLong(arguments[0]) : 0;
+        SkewedTables tables = new SkewedTables(BenchCluster.INPUT_DIRECTORY, rowCount);
+        if (rowCount > 0) {
+            tables.writeFiles((int) (rowCount / ROWS_PER_FILE), new SplittableRandom().nextLong());
+            return;
+        }
+        List<String> statements = new ArrayList<>(tables.listDefinitions());
+        statements.addAll(List.of(
+                // One file for each map, whose output then fits its sort buffer.
+                "SET mapreduce.input.fileinputformat.split.minsize=" + (64 << 20),
+                "SET tez.grouping.min-size=" + (32 << 20),
+                "SET tez.grouping.max-size=" + (64 << 20),
+                "SET hive.exec.reducers.max=4",
+                "join: SELECT sum(checksum) FROM (" + SkewedTables.createJoin("payload") + ") joined",
+                "window: SELECT sum(checksum) FROM (" + SkewedTables.createWindow("payload") + ") windowed"));
+        BenchCluster.runJob(new HiveScript(statements)::startSession);
+    }
+}

@@ -1,0 +1,19 @@
+<?xml version="1.0"?>
+<configuration>
+  <property><name>javax.jdo.option.ConnectionURL</name><value>jdbc:derby:memory:metastore;create=true</value></property>
+  <property><name>datanucleus.schema.autoCreateAll</name><value>true</value></property>
+  <property><name>hive.metastore.schema.verification</name><value>false</value></property>
+  <property><name>metastore.try.direct.sql</name><value>false</value></property>
+  <property><name>hive.in.test</name><value>false</value></property>
+  <property><name>hive.execution.engine</name><value>tez</value></property>
+  <property><name>hive.execution.mode</name><value>container</value></property>
+  <property><name>hive.stats.autogather</name><value>false</value></property>
+  <property><name>hive.stats.column.autogather</name><value>false</value></property>
+  <property><name>hive.materializedview.rewriting</name><value>false</value></property>
+  <property><name>hive.materializedview.rewriting.sql</name><value>false</value></property>
+  <property><name>hive.query.results.cache.enabled</name><value>false</value></property>
+  <property><name>hive.query.reexecution.enabled</name><value>false</value></property>
+  <property><name>hive.scheduled.queries.executor.enabled</name><value>false</value></property>
+  <property><name>hive.exec.counters.pull.interval</name><value>100</value></property>
+  <property><name>hive.rpc.query.plan</name><value>true</value></property>
+</configuration>

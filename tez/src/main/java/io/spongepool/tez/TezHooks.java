@@ -1,0 +1,129 @@
+package io.spongepool.tez;
+
+import io.spongepool.adapter.SpillCounter;
+import java.io.File;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.tez.common.counters.TezCounters;
+import org.apache.tez.dag.records.TezTaskAttemptID;
+import org.apache.tez.runtime.LogicalIOProcessorRuntimeTask;
+import org.apache.tez.runtime.api.ProcessorContext;
+import org.apache.tez.runtime.api.TaskFailureType;
+import org.apache.tez.runtime.api.impl.TezUmbilical;
+import org.jspecify.annotations.Nullable;
+
+/** Called by the classes that {@link TezAgent} rewrites. */
+public final class TezHooks {
+    private static final Map<String, Attempt> RUNNING_ATTEMPTS = new ConcurrentHashMap<>();
+
+    private TezHooks() {}
+
+    public static void initializeTask(LogicalIOProcessorRuntimeTask task) throws Exception {
+        TezTaskAttemptID id = task.getTaskAttemptID();
+        RUNNING_ATTEMPTS.put(
+                id.toString(), Attempt.begin(id.toString(), id.getId(), failure -> failTask(task, failure)));
+        task.initialize();
+    }
+
+    /** Closing an output tells its consumers that it is complete, so the check comes first. */
+    public static void closeTask(LogicalIOProcessorRuntimeTask task) throws Exception {
+        checkAttempt(Attempt.findCurrent());
+        task.close();
+        checkAttempt(Attempt.findCurrent());
+    }
+
+    /** Checks again before an output's events are sent, because a combiner may have ignored a failure of its merge. */
+    public static List<?> checkEvents(List<?> events) {
+        checkAttempt(Attempt.findCurrent());
+        return events;
+    }
+
+    public static boolean canCommit(TezUmbilical umbilical, TezTaskAttemptID id) throws IOException {
+        checkAttempt(RUNNING_ATTEMPTS.get(id.toString()));
+        return umbilical.canCommit(id);
+    }
+
+    /** Tez calls this after every outcome, and sends the attempt's final counters afterwards. */
+    public static void cleanUpTask(LogicalIOProcessorRuntimeTask task) throws InterruptedException {
+        try {
+            task.cleanup();
+        } finally {
+            Attempt attempt = RUNNING_ATTEMPTS.remove(task.getTaskAttemptID().toString());
+            if (attempt != null) {
+                TezCounters counters = task.addAndGetTezCounter(SpillCounter.GROUP);
+                attempt.end((counter, delta) ->
+                        counters.findCounter(SpillCounter.GROUP, counter.name()).increment(delta));
+            }
+        }
+    }
+
+    public static LocalFileSystem getSorterFileSystem(Configuration configuration) throws IOException {
+        return hasPrivateSpills(configuration)
+                ? replaceFileSystem(configuration, new RedirectingFileSystem(TezHooks::findOutputOwner))
+                : FileSystem.getLocal(configuration);
+    }
+
+    public static LocalFileSystem getUnorderedOutputFileSystem(Configuration configuration) throws IOException {
+        return hasPrivateSpills(configuration)
+                ? replaceFileSystem(configuration, new UnorderedSpillFileSystem(TezHooks::findOutputOwner))
+                : FileSystem.getLocal(configuration);
+    }
+
+    public static LocalFileSystem getInputFileSystem(Configuration configuration) throws IOException {
+        return replaceFileSystem(configuration, new RedirectingFileSystem(TezHooks::findInputOwner));
+    }
+
+    /** A shared fetch copies the file for the worker's other tasks, through the stock file system. */
+    public static LocalFileSystem getUnorderedInputFileSystem(Configuration configuration) throws IOException {
+        return configuration.getBoolean("tez.runtime.optimize.shared.fetch", false)
+                ? FileSystem.getLocal(configuration)
+                : getInputFileSystem(configuration);
+    }
+
+    /** Without the final merge, which pipelined shuffle excludes, other tasks fetch an output's spills. */
+    private static boolean hasPrivateSpills(Configuration configuration) {
+        return configuration.getBoolean("tez.runtime.enable.final-merge.in.output", true)
+                && !configuration.getBoolean("tez.runtime.pipelined-shuffle.enabled", false);
+    }
+
+    /** The result is not in Hadoop's cache, so job code and the rest of Tez keep the stock file system. */
+    private static LocalFileSystem replaceFileSystem(Configuration configuration, RedirectingFileSystem replacement)
+            throws IOException {
+        LocalFileSystem stock = FileSystem.getLocal(configuration);
+        if (!RedirectingFileSystem.canReplace(stock)) {
+            return stock;
+        }
+        replacement.initialize(stock.getUri(), stock.getConf());
+        LocalFileSystem fileSystem = new LocalFileSystem(replacement);
+        fileSystem.setConf(stock.getConf());
+        return fileSystem;
+    }
+
+    private static @Nullable Attempt findInputOwner(File file) {
+        return SpillNames.findInputAttemptId(file).map(RUNNING_ATTEMPTS::get).orElse(null);
+    }
+
+    private static @Nullable Attempt findOutputOwner(File file) {
+        return SpillNames.findOutputAttemptId(file).map(RUNNING_ATTEMPTS::get).orElse(null);
+    }
+
+    private static void checkAttempt(@Nullable Attempt attempt) {
+        if (attempt != null) {
+            attempt.checkOutput();
+        }
+    }
+
+    private static void failTask(LogicalIOProcessorRuntimeTask task, IOException failure) {
+        Attempt attempt = RUNNING_ATTEMPTS.get(task.getTaskAttemptID().toString());
+        ProcessorContext context = task.getProcessorContext();
+        // A fetcher may still write while its attempt ends.
+        if (attempt != null && context != null && !task.isTaskDone()) {
+            context.reportFailure(TaskFailureType.NON_FATAL, failure, failure.getMessage());
+        }
+    }
+}
