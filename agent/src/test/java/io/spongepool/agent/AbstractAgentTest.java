@@ -203,7 +203,7 @@ public abstract class AbstractAgentTest {
     /** Kills all lenders before it restarts any, so that the owner cannot repair in between. */
     protected final void eraseLentMemory() throws IOException {
         for (LocalNode lender : getLenders()) {
-            lender.kill();
+            lender.killAndEraseChunks();
         }
         for (LocalNode lender : getLenders()) {
             lender.start();

@@ -5,7 +5,6 @@ import io.spongepool.core.admin.ClusterAdministration;
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.SpillService;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.holder.Holder;
@@ -17,6 +16,7 @@ import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerListener;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.owner.Owner;
+import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.status.Build;
 import io.spongepool.core.status.Metric;
@@ -61,7 +61,7 @@ public final class NodeCore {
         owner.finishRecovery();
         holder.finishRecovery();
         environment.localMemory().finishRestore();
-        environment.lentMemory().finishRestore();
+        environment.localMemory().setResidentLimit(context.settings.getStagingBytes());
         environment.disk().finishRestore();
         // Persists the new epoch, and drops the addresses that were not restored before they are reused.
         compactLog();
@@ -96,6 +96,7 @@ public final class NodeCore {
 
     private boolean onTick() {
         requests.onTick();
+        capacity.onTick();
         owner.onTick();
         holder.onTick();
         tracker.onTick();
@@ -118,7 +119,7 @@ public final class NodeCore {
                 context.self,
                 holder.getLoad(),
                 holder.getReclaimer().getState(),
-                capacity.lentMemory.get(),
+                capacity.getLentMemory().getUsedBytes(),
                 holder.getHeldDiskBytes(),
                 sessions.stream().map(SessionStatus::storedBytes).reduce(TierBytes.ZERO, TierBytes::plus),
                 owner.getPlacementRates(),
@@ -155,7 +156,6 @@ public final class NodeCore {
                         new PeerMessage.HealthReply(
                                 request.requestId(),
                                 holder.getLoad(),
-                                holder.getReclaimer().isStopping(),
                                 owner.getRedundancy().reconcileHolders(request.sequenceMark()),
                                 holder.describeHeldChunks()));
             } else if (message instanceof PeerMessage.SessionsRequest request) {
@@ -182,8 +182,8 @@ public final class NodeCore {
 
     private final class Administration implements AdminService {
         @Override
-        public void setPoolLimit(long bytes) {
-            capacity.setPoolLimitBytes(bytes);
+        public void setPoolLimits(long poolBytes, long dirtyBytes) {
+            capacity.setLimits(poolBytes, dirtyBytes);
             holder.getReclaimer().applyLimits();
         }
 
@@ -195,11 +195,6 @@ public final class NodeCore {
         @Override
         public void drain() {
             holder.getReclaimer().drain();
-        }
-
-        @Override
-        public void prepareStop() {
-            holder.getReclaimer().prepareStop();
         }
 
         @Override

@@ -46,7 +46,7 @@ public final class Fixtures {
     /** Kills all lenders before it restarts any, so that the owner cannot repair in between. */
     public static void eraseLentMemory(List<LocalNode> lenders) throws IOException {
         for (LocalNode lender : lenders) {
-            lender.kill();
+            lender.killAndEraseChunks();
         }
         for (LocalNode lender : lenders) {
             lender.start();

@@ -9,9 +9,15 @@ import io.spongepool.node.memory.SystemMemory;
 import io.spongepool.node.peer.PeerSettings;
 import io.spongepool.node.storage.disk.DiskSettings;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /** Converts the configuration to the settings records of the node's components. */
 final class ComponentSettings {
+    /** Just under the kernel's default, so that the node knows which chunks are on disk. */
+    private static final Duration MAX_WRITE_BACK_DELAY = Duration.ofSeconds(28);
+
     private ComponentSettings() {}
 
     static LocalSettings createLocalSettings(NodeConfig config) throws IOException {
@@ -39,7 +45,11 @@ final class ComponentSettings {
                 config.get(Settings.DISK_DIRECTORIES),
                 config.getLimit(Settings.DISK_SIZE),
                 config.get(Settings.DISK_RESERVE),
-                config.find(Settings.DISK_WRITE_RATE).orElse(0L));
+                config.find(Settings.DISK_WRITE_RATE).orElse(0L),
+                config.get(Settings.DISK_MAX_LEND_PERCENT),
+                Collections.min(List.of(
+                        MAX_WRITE_BACK_DELAY,
+                        config.getBackingTime().multipliedBy(3).dividedBy(5))));
     }
 
     static PoolSettings createPoolSettings(NodeConfig config) {

@@ -6,7 +6,6 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.port.MetadataLog;
-import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
@@ -32,7 +31,7 @@ import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.security.Credentials;
 import io.spongepool.node.selftest.SelfTest;
 import io.spongepool.node.storage.DirectoryLock;
-import io.spongepool.node.storage.disk.DirectDiskStore;
+import io.spongepool.node.storage.disk.CachedDiskStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.payload.AffinityExecutor;
@@ -42,7 +41,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -60,8 +58,6 @@ import org.slf4j.LoggerFactory;
 /** Connects the state machines to storage, the network and the servers, and orders their start and stop. */
 final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-    private static final Duration EVICTION_TIMEOUT = Duration.ofMinutes(2);
-    private static final long EVICTION_POLL_MILLIS = 20;
 
     private final NodeConfig config;
     private final PidFile pidFile;
@@ -86,7 +82,7 @@ final class Node {
 
         core = new CoreExecutor(fatalErrorHandler);
         NodeAllocator allocator = new NodeAllocator();
-        DirectDiskStore disk = DirectDiskStore.open(ComponentSettings.createDiskSettings(config), allocator, core);
+        CachedDiskStore disk = CachedDiskStore.open(ComponentSettings.createDiskSettings(config), allocator, core);
         MemoryDirectory memoryFiles = new MemoryDirectory(
                 memoryDirectory,
                 () -> diskDirectories.stream()
@@ -97,7 +93,7 @@ final class Node {
         PayloadWorkers workers = new PayloadWorkers();
         MemoryStore localMemory = MappedMemoryStore.openLocal(memoryFiles, workers, core);
         AffinityExecutor affinity = new AffinityExecutor(workers);
-        MemoryStore lentMemory = MappedMemoryStore.openLent(workers, affinity, core);
+
         PeerNetwork network = registerResource(
                 bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
         NodeCore nodeCore = new NodeCore(
@@ -108,7 +104,6 @@ final class Node {
                         new SplittableRandom(new SecureRandom().nextLong()),
                         network,
                         localMemory,
-                        lentMemory,
                         disk,
                         metadataLog,
                         new ParityProcessor(allocator, workers, affinity, core),
@@ -122,7 +117,7 @@ final class Node {
         startCore(nodeCore, memoryDirectory);
 
         PoolLimitController poolLimit = PoolLimitController.start(
-                ComponentSettings.createPoolSettings(config), admin, localMemory, lentMemory, core);
+                ComponentSettings.createPoolSettings(config), admin, localMemory, disk::hasSlots, core);
         network.setConflictHandler((address, ipAddress) -> identity.resolveConflict(address, ipAddress)
                 .ifPresent(self -> {
                     nodeCore.changeIdentity(self);
@@ -175,21 +170,8 @@ final class Node {
                 config.get(Settings.NODE_SOCKET));
     }
 
-    /** Evicts lent memory and closes the servers. The stores need no flush, since they must survive SIGKILL too. */
+    /** Closes the servers. The stores need no flush, since they must survive SIGKILL too. */
     void stopGracefully() throws Exception {
-        core.execute(admin::prepareStop);
-        LOG.info("Stopping; {} of lent memory to evict", Units.formatSize(fetchLentBytes()));
-        long startNanos = System.nanoTime();
-        while (fetchLentBytes() > 0) {
-            if (System.nanoTime() - startNanos > EVICTION_TIMEOUT.toNanos()) {
-                LOG.warn(
-                        "{} was not evicted in {} s; its owners will rebuild it from parity",
-                        Units.formatSize(fetchLentBytes()),
-                        EVICTION_TIMEOUT.toSeconds());
-                break;
-            }
-            Thread.sleep(EVICTION_POLL_MILLIS);
-        }
         core.close();
         fileKeeper.stop();
         pidFile.deleteIfExists();
@@ -214,10 +196,6 @@ final class Node {
 
     private void addProblemSource(Supplier<List<Problem>> source) {
         core.execute(() -> admin.addProblemSource(source));
-    }
-
-    private long fetchLentBytes() {
-        return CompletableFuture.supplyAsync(admin::getStatus, core).join().get(Metric.LENT_BYTES);
     }
 
     private <T extends AutoCloseable> T registerResource(T resource) {

@@ -13,7 +13,6 @@ final class FaultInjector {
     enum Fault {
         CRASH,
         CRASH_WITHIN_TASK,
-        GRACEFUL_STOP,
         REBOOT,
         EMPTY_DISK,
         OLD_DISK,
@@ -26,6 +25,8 @@ final class FaultInjector {
         FULL_DISK,
         FAILING_DISK,
         CONTENDED_DISK,
+        SLOW_DISK,
+        MEMORY_PRESSURE,
         FULL_MEMORY,
         FULL_LOG,
         POOL_SHRINK,
@@ -48,11 +49,17 @@ final class FaultInjector {
 
         /** Returns whether the node may lose copies or miss messages. */
         boolean isFailure() {
-            return this != DRAIN && this != POOL_SHRINK && this != CONTENDED_DISK && this != FULL_DISK;
+            return this != DRAIN
+                    && this != POOL_SHRINK
+                    && this != CONTENDED_DISK
+                    && this != SLOW_DISK
+                    && this != MEMORY_PRESSURE
+                    && this != FULL_DISK;
         }
 
-        boolean removesDiskBacking() {
-            return this == FULL_DISK || this == FAILING_DISK;
+        /** Returns whether the fault is no machine's failure, and may therefore hit all machines at once. */
+        boolean canHitAllMachines() {
+            return this == SLOW_DISK || this == MEMORY_PRESSURE;
         }
     }
 
@@ -79,10 +86,6 @@ final class FaultInjector {
         if (fault == Fault.CRASH_WITHIN_TASK) {
             nodes.forEach(node -> node.process.scheduleCrash((int) queue.drawLogUniform(1, 300)));
             queue.runUntil(() -> nodes.stream().anyMatch(node -> !node.process.isAlive()), 10 * Durations.SECOND);
-        } else if (fault == Fault.GRACEFUL_STOP) {
-            nodes.forEach(node -> node.execute(core -> core.getAdminService().prepareStop()));
-            queue.runUntil(
-                    () -> nodes.stream().allMatch(node -> node.lentMemory.getUsedBytes() == 0), 10 * Durations.SECOND);
         }
         for (SimulatedNode node : nodes) {
             node.info("Injecting " + fault + " for " + durationNanos / Durations.MILLISECOND + " ms");
@@ -102,7 +105,7 @@ final class FaultInjector {
 
     void setFault(Fault fault, SimulatedNode node, boolean active) {
         switch (fault) {
-            case CRASH, CRASH_WITHIN_TASK, GRACEFUL_STOP, REBOOT, EMPTY_DISK, OLD_DISK -> {
+            case CRASH, CRASH_WITHIN_TASK, REBOOT, EMPTY_DISK, OLD_DISK -> {
                 node.poweredOff = active && fault == Fault.REBOOT;
                 if (active) {
                     crashNode(fault, node);
@@ -126,23 +129,27 @@ final class FaultInjector {
             case FULL_LOG -> node.log.full = active;
             case POOL_SHRINK ->
                 node.execute(core -> core.getAdminService()
-                        .setPoolLimit(node.hardware.poolBytes() * (active ? queue.random.nextInt(2) : 2) / 2));
+                        .setPoolLimits(
+                                node.hardware.poolBytes() * (active ? queue.random.nextInt(2) : 2) / 2,
+                                node.hardware.dirtyBytes()));
+            case SLOW_DISK -> node.disk.slowdownFactor = active ? 2 + queue.random.nextInt(4) : 1;
+            case MEMORY_PRESSURE -> {
+                // The kernel takes the clean pages before the node has noticed anything.
+                node.disk.dropCleanSlots(queue.random.nextDouble());
+                node.execute(core -> core.getAdminService()
+                        .setPoolLimits(
+                                active ? 0 : node.hardware.poolBytes(), active ? 0 : node.hardware.dirtyBytes()));
+            }
             case FULL_DISK -> node.disk.full = active;
             case FAILING_DISK -> node.disk.failing = active;
-            case FULL_MEMORY -> {
-                node.localMemory.full = active;
-                node.lentMemory.full = active;
-            }
-            case BIT_FLIPS -> {
-                node.lentMemory.corruptSlots(0.2);
-                node.disk.corruptSlots(0.2);
-            }
+            case FULL_MEMORY -> node.localMemory.full = active;
+            case BIT_FLIPS -> node.disk.corruptSlots(0.2);
             case DRAIN ->
                 node.execute(core -> {
                     if (active) {
                         core.getAdminService().drain();
                     } else {
-                        core.getAdminService().setLendLimit(node.lentMemory.allowedBytes);
+                        core.getAdminService().setLendLimit(node.lendLimitBytes);
                     }
                 });
         }

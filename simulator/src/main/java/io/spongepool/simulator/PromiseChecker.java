@@ -9,12 +9,9 @@ import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.Violation;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Checks the results of tasks, and the final state of the nodes, against the injected faults. */
@@ -41,9 +38,6 @@ final class PromiseChecker {
     boolean multipleFailures;
     /** No disk can fill. */
     boolean disksNeverFill;
-
-    /** The nodes that have run a task. */
-    final Set<SimulatedNode> owners = new HashSet<>();
 
     /** The end of each node's latest fault of any kind. */
     final Map<SimulatedNode, Long> faultEndNanos = new HashMap<>();
@@ -73,14 +67,10 @@ final class PromiseChecker {
                 || nodes.stream().limit(owner.settings.getSeeds().size()).anyMatch(isFaulty)) {
             return;
         }
-        // A disk may be backing its own pool and, if its node has had tasks, all other pools.
-        long totalPoolBytes =
-                nodes.stream().mapToLong(node -> node.hardware.poolBytes()).sum();
-        ToLongFunction<SimulatedNode> requiredBytes = node -> 2L * owner.settings.getChunkBytes()
-                + (owners.contains(node) ? totalPoolBytes : node.hardware.poolBytes());
+        long requiredBytes = 2L * owner.settings.getChunkBytes();
         List<SimulatedNode> withSpace = nodes.stream()
                 .filter(isFaulty.negate())
-                .filter(node -> node.disk.getAvailableBytes() >= requiredBytes.applyAsLong(node)
+                .filter(node -> node.disk.getAvailableBytes() >= requiredBytes
                         && now - node.disk.getLastFreeNanos() > STALENESS_NANOS)
                 .toList();
         Violation.check(
@@ -101,7 +91,7 @@ final class PromiseChecker {
         lender.queue.schedule(
                 2 * Durations.SECOND,
                 () -> Violation.check(
-                        lender.lentMemory.getUsedBytes() <= Math.max(limitBytes, lender.lentMemory.allowedBytes)
+                        lender.disk.getLentBytes() <= Math.max(limitBytes, lender.lendLimitBytes)
                                 || lender.lastEvictionNanos >= startNanos
                                 || lender.faultyUntilNanos >= startNanos,
                         "P3: {0} has not started to evict after 2 s",
@@ -120,7 +110,7 @@ final class PromiseChecker {
             for (SimulatedNode node : nodes) {
                 Violation.check(
                         node.faultyUntilNanos >= startNanos
-                                || Stream.of(node.localMemory, node.lentMemory, node.disk)
+                                || Stream.of(node.localMemory, node.disk)
                                         .noneMatch(store -> store.containsSource(source)),
                         "P5: {0} still stores a file of {1} 60 s after its end",
                         node.info,
@@ -144,8 +134,7 @@ final class PromiseChecker {
 
     void checkCleanup() {
         for (SimulatedNode node : nodes) {
-            long usedBytes =
-                    node.localMemory.getUsedBytes() + node.lentMemory.getUsedBytes() + node.disk.getUsedBytes();
+            long usedBytes = node.localMemory.getUsedBytes() + node.disk.getUsedBytes();
             Violation.check(usedBytes == 0, "P5: {0} still stores {1} bytes", node.info, usedBytes);
             Violation.check(
                     node.process.getReferenceCount() == 0,

@@ -45,7 +45,7 @@ final class RandomTask {
         this.maxIdleNanos = queue.drawLogUniform(50 * Durations.MILLISECOND, 10 * Durations.SECOND);
         this.remainingBursts = (int) queue.drawLogUniform(4, 60);
         this.client = new SimulatedClient(node, processId, this::onFailure);
-        checker.owners.add(node);
+
         queue.schedule(0, this::runNextBurst);
     }
 

@@ -1,16 +1,21 @@
 package io.spongepool.simulator;
 
 import io.spongepool.core.status.Metric;
+import io.spongepool.protocol.Tier;
 import io.spongepool.simulator.model.SimulatedNode;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
-/** The nodes after a {@link ScaleSimulation} whose slowest task took {@code spillSeconds}. */
-record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, double spillSeconds) {
+/** The nodes after a {@link ScaleSimulation} whose tasks took {@code spillNanos}. */
+record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Long> spillNanos) {
     Map<String, Double> computeFigures() {
+        double spillSeconds = Collections.max(spillNanos) / 1e9;
+        long totalBytes =
+                scenario.taskBytes().stream().mapToLong(bytes -> bytes).sum();
         List<SimulatedNode> lenders = nodes.subList(scenario.taskBytes().size(), nodes.size());
         List<SimulatedNode> nonTrackers = nodes.subList(0, nodes.size() - ScaleSimulation.TRACKER_COUNT);
         SimulatedNode tracker = nodes.get(nodes.size() - 1);
@@ -24,6 +29,19 @@ record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, double spi
 
         Map<String, Double> figures = new LinkedHashMap<>();
         figures.put("speedup of the slowest task", diskSeconds / spillSeconds);
+        figures.put(
+                "speedup of the mean task",
+                2e9
+                        * totalBytes
+                        / scenario.lender().diskRate()
+                        / spillNanos.stream().mapToLong(nanos -> nanos).sum());
+        figures.put(
+                "disk transfers per spilled byte", computeSum(node -> node.disk.getTransferredBytes()) / totalBytes);
+        for (Tier tier : Tier.values()) {
+            figures.put(
+                    "share of " + tier,
+                    computeSum(node -> node.getStatus().placedBytes().get(tier)) / totalBytes);
+        }
         figures.put("busiest lender over the mean", admittedBytes.getMax() / admittedBytes.getAverage());
         figures.put("rejected puts", computeSum(node -> node.getStatus().get(Metric.REJECTED_PLACEMENTS_TOTAL)));
         figures.put("share of puts to other racks", computeSum(node -> node.traffic.crossRackPutCount) / putCount);

@@ -16,11 +16,12 @@ public record ScaleScenario(
         int rackSize,
         int chunkBytes,
         long linkRate,
-        long ownerPoolBytes,
+        Hardware owner,
         Hardware lender,
         List<Long> taskBytes) {
     private static final long MEGABYTE = 1_000_000L;
     private static final long GIGABYTE = 1_000_000_000L;
+    private static final long HEADROOM_BYTES = 8L << 30;
     private static final long LINK_RATE = 1_180_000_000L;
     private static final long DISK_RATE = 150L << 20;
 
@@ -29,7 +30,7 @@ public record ScaleScenario(
      * keep the number of events manageable. Spills and chunks are divided by {@code sizeDivisor}, a power of two.
      */
     public static ScaleScenario createTrueSize(int nodeCount, int taskCount, int sizeDivisor) {
-        long poolBytes = 10_000 * GIGABYTE / 300 * taskCount / (nodeCount - taskCount);
+        long idleBytes = 10_000 * GIGABYTE / 300 * taskCount / (nodeCount - taskCount);
         long maxBytes = 80 * GIGABYTE / sizeDivisor;
         return new ScaleScenario(
                 nodeCount,
@@ -37,11 +38,35 @@ public record ScaleScenario(
                 40,
                 (32 << 20) / sizeDivisor,
                 LINK_RATE,
-                0,
-                new Hardware(poolBytes, 2000 * GIGABYTE, DISK_RATE),
+                createWorker(0, HEADROOM_BYTES / sizeDivisor, DISK_RATE),
+                createWorker(idleBytes, HEADROOM_BYTES / sizeDivisor, DISK_RATE),
                 LongStream.range(0, taskCount)
                         .mapToObj(index -> maxBytes - maxBytes * 5 / 8 * index / taskCount)
                         .toList());
+    }
+
+    /** Returns the benchmark scenario {@code peak} at full rates, with a tenth of the machines and of each size. */
+    static ScaleScenario createPeak(long idleBytes, long diskRate) {
+        return new ScaleScenario(
+                50,
+                1,
+                50,
+                1 << 20,
+                LINK_RATE,
+                createWorker(0, HEADROOM_BYTES / 10, diskRate),
+                createWorker(idleBytes / 100 / 20, HEADROOM_BYTES / 10, diskRate),
+                LongStream.range(0, 30)
+                        .mapToObj(index -> 8 * GIGABYTE - 5 * GIGABYTE * index / 29)
+                        .toList());
+    }
+
+    /** The pool takes all but a quarter of the headroom, which is an eighth of a worker's memory. */
+    private static Hardware createWorker(long idleBytes, long headroomBytes, long diskRate) {
+        return new Hardware(
+                idleBytes + headroomBytes / 4 * 3,
+                (long) (Hardware.DIRTY_RATIO * (idleBytes + headroomBytes)),
+                2000 * GIGABYTE,
+                diskRate);
     }
 
     /** Returns the benchmark scenario {@code scale}: spills of 100 to 800 MB, which need a third of the idle memory. */
@@ -52,8 +77,8 @@ public record ScaleScenario(
                 100,
                 256 << 10,
                 LINK_RATE / 10,
-                2560 << 10,
-                new Hardware(128L << 20, 4L << 30, DISK_RATE / 10),
+                createWorker(0, HEADROOM_BYTES / 100, DISK_RATE / 10),
+                createWorker(128L << 20, HEADROOM_BYTES / 100, DISK_RATE / 10),
                 LongStream.rangeClosed(1, taskCount)
                         .mapToObj(rank -> 100 * MEGABYTE + 700 * MEGABYTE / rank)
                         .toList());

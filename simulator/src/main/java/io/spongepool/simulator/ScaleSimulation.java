@@ -9,11 +9,9 @@ import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
-import io.spongepool.simulator.model.SimulatedNode.Hardware;
 import io.spongepool.simulator.model.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -41,8 +39,7 @@ public final class ScaleSimulation {
         ScaleSimulation simulation = new ScaleSimulation(scenario, seed);
         simulation.startNodes();
         simulation.runTasks();
-        return new ScaleResult(scenario, simulation.nodes, Collections.max(simulation.spillNanos) / 1e9)
-                .computeFigures();
+        return new ScaleResult(scenario, simulation.nodes, simulation.spillNanos).computeFigures();
     }
 
     private void startNodes() {
@@ -52,15 +49,23 @@ public final class ScaleSimulation {
                 .mapToObj(index -> "n" + index)
                 .toList();
         NodeParameters settings = new NodeParameters(
-                seeds, chunkBytes, 8, 48, 48, false, Duration.ofSeconds(10), Long.MAX_VALUE, scenario.linkRate());
-        Hardware lender = scenario.lender();
-        Hardware owner = new Hardware(scenario.ownerPoolBytes(), lender.diskBytes(), lender.diskRate());
+                seeds,
+                chunkBytes,
+                8,
+                (int) Math.max(48, Math.min(128, (128L << 20) / chunkBytes)),
+                48,
+                false,
+                Duration.ofSeconds(10),
+                Long.MAX_VALUE,
+                scenario.linkRate());
+
         int machineCount = Math.max(1, nodeCount / scenario.nodesPerMachine());
         int rackCount = Math.max(1, nodeCount / scenario.rackSize());
         for (int index = 0; index < nodeCount; index++) {
             int machine = index % machineCount;
             NodeInfo info = new NodeInfo("n" + index, "m" + machine, "r" + machine % rackCount);
-            nodes.add(new SimulatedNode(queue, network, info, settings, index < taskCount ? owner : lender));
+            nodes.add(new SimulatedNode(
+                    queue, network, info, settings, index < taskCount ? scenario.owner() : scenario.lender()));
         }
         nodes.forEach(SimulatedNode::start);
         queue.runFor(25 * Durations.SECOND);

@@ -68,8 +68,10 @@ public final class SeededSimulation {
                 chunkBytes * queue.drawLogUniform(100, 3000));
         for (int index = 0; index < nodeCount; index++) {
             int machine = index / nodesPerMachine;
+            long poolBytes = chunkBytes * (queue.drawLogUniform(1, 200) - 1);
             SimulatedNode.Hardware hardware = new SimulatedNode.Hardware(
-                    chunkBytes * (queue.drawLogUniform(1, 200) - 1),
+                    poolBytes,
+                    poolBytes / queue.drawElement(List.of(1, 7)),
                     chunkBytes
                             * (checker.disksNeverFill || queue.drawBoolean(0.2)
                                     ? 100_000
@@ -101,7 +103,7 @@ public final class SeededSimulation {
                     .limit(checker.multipleFailures ? 2 : 1)
                     .toList();
             List<SimulatedNode> faultTargets = nodes.stream()
-                    .filter(node -> machines.contains(node.info.machineId()))
+                    .filter(node -> fault.canHitAllMachines() || machines.contains(node.info.machineId()))
                     .toList();
             if (queue.drawBoolean(0.35)) {
                 runReclaim(fault, faultTargets, () -> injector.runFault(fault, faultTargets));
@@ -132,18 +134,17 @@ public final class SeededSimulation {
                 .filter(node -> queue.drawBoolean(probability)
                         && !(fault == FaultInjector.Fault.REBOOT && faultTargets.contains(node)))
                 .toList();
-        lenders.forEach(node -> setLendLimit(node, queue.drawBoolean(0.7) ? 0 : node.lentMemory.getUsedBytes() / 2));
+        lenders.forEach(node -> setLendLimit(node, queue.drawBoolean(0.7) ? 0 : node.disk.getLentBytes() / 2));
         queue.runFor(queue.drawLogUniform(100_000, Durations.SECOND));
         runFault.run();
         boolean reclaimed = queue.runUntil(
-                () -> lenders.stream()
-                        .allMatch(node -> node.lentMemory.getResidentBytes() <= node.lentMemory.allowedBytes),
+                () -> lenders.stream().allMatch(node -> node.disk.getLentBytes() <= node.lendLimitBytes),
                 startNanos + RECLAIM_DEADLINE_NANOS - queue.getNanos());
         Violation.check(
-                reclaimed || checker.multipleFailures || fault.removesDiskBacking(),
+                reclaimed,
                 "P3: lent memory remains 120 s after a reclaim on {0}",
                 lenders.stream()
-                        .filter(node -> node.lentMemory.getResidentBytes() > node.lentMemory.allowedBytes)
+                        .filter(node -> node.disk.getLentBytes() > node.lendLimitBytes)
                         .map(node -> node.info)
                         .toList());
         lenders.forEach(node -> setLendLimit(node, node.hardware.poolBytes()));
@@ -152,7 +153,7 @@ public final class SeededSimulation {
 
     private static void setLendLimit(SimulatedNode node, long bytes) {
         node.execute(core -> {
-            node.lentMemory.allowedBytes = bytes;
+            node.lendLimitBytes = bytes;
             core.getAdminService().setLendLimit(bytes);
             PromiseChecker.expectEvictionStart(node, bytes);
         });

@@ -8,7 +8,8 @@ import java.util.stream.LongStream;
 /** Runs a range of seeds on all cores, or one large cluster. */
 public final class SimulatorMain {
     private static final String USAGE =
-            "Usage: SimulatorMain seeds FIRST_SEED SEED_COUNT | scale CLUSTER_SIZE TASK_COUNT | skew CLUSTER_SIZE TASK_COUNT";
+            "Usage: SimulatorMain seeds FIRST_SEED SEED_COUNT | scale CLUSTER_SIZE TASK_COUNT | skew CLUSTER_SIZE TASK_COUNT"
+                    + " | peak IDLE_TERABYTES DISK_MIB_PER_SECOND";
     private static final int MAX_ARGUMENT = 999_999_999;
 
     private SimulatorMain() {}
@@ -43,6 +44,12 @@ public final class SimulatorMain {
                 ScaleScenario scenario = arguments[0].equals("scale")
                         ? ScaleScenario.createTrueSize(nodeCount, taskCount, 1)
                         : ScaleScenario.createSkewed(nodeCount, taskCount);
+                yield () -> runScenario(scenario);
+            }
+            case "peak" -> {
+                ScaleScenario scenario = ScaleScenario.createPeak(
+                        parseNumber("IDLE_TERABYTES", arguments[1], 0, 1000) * 1_000_000_000_000L,
+                        (long) parseNumber("DISK_MIB_PER_SECOND", arguments[2], 1, 100_000) << 20);
                 yield () -> runScenario(scenario);
             }
             default -> throw new IllegalArgumentException("Unknown command '" + arguments[0] + "'");

@@ -98,12 +98,6 @@ class HealthCheckTest {
         assertThat(cluster.waitUntilHealthy(tracker, 5)).isEmpty();
     }
 
-    @Test
-    void waitsForNodeThatIsStopping() {
-        holder.execute(core -> core.getAdminService().prepareStop());
-        assertThat(cluster.waitUntilHealthy(tracker, 10)).containsExactly("n1 is stopping");
-    }
-
     static LongStream listSeeds() {
         return LongStream.range(0, 150);
     }

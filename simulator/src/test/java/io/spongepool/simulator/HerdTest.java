@@ -58,7 +58,7 @@ class HerdTest {
 
     private static List<Mutation> replaceChoice(String expression) {
         return List.of(new Mutation(
-                "owner/placement/DestinationSelector",
+                "owner/placement/HolderChooser",
                 "first = drawWeighted(preferred, weight); RemoteHolder second = drawWeighted(preferred, weight);",
                 "first = " + expression + "; RemoteHolder second = first;"));
     }

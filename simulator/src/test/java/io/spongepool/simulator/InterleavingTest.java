@@ -174,7 +174,7 @@ class InterleavingTest {
     void copiesOnOldDiskAreRepairedWithoutRead() {
         writeFileOnNewCluster(5);
         SimulatedNode holder = nodes.get(1);
-        holder.execute(core -> core.getAdminService().prepareStop());
+        holder.execute(core -> core.getAdminService().setLendLimit(0));
         queue.runFor(5 * SECOND);
         assertThat(holder.disk.getUsedBytes()).isPositive();
         killNode(holder);
@@ -207,7 +207,7 @@ class InterleavingTest {
     }
 
     private void evictAndTimeOutReads(List<SimulatedNode> holders) {
-        holders.forEach(holder -> holder.execute(core -> core.getAdminService().prepareStop()));
+        holders.forEach(holder -> holder.execute(core -> core.getAdminService().setLendLimit(0)));
         queue.runFor(5 * SECOND);
         for (SimulatedNode holder : holders) {
             assertThat(holder.disk.getUsedBytes()).isPositive();
@@ -248,7 +248,7 @@ class InterleavingTest {
         holder.execute(core -> core.getAdminService().setLendLimit(onDisk ? 0 : Long.MAX_VALUE));
         queue.runFor(5 * SECOND);
         holder.faultyUntilNanos = queue.getNanos();
-        (onDisk ? holder.disk : holder.lentMemory).corruptSlots(1);
+        holder.disk.corruptSlots(1);
         queue.runFor(1180 * SECOND);
         assertThat(holder.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL)).isZero();
         assertThat(queue.runUntil(() -> holder.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL) > 0, 30 * SECOND))
@@ -382,8 +382,10 @@ class InterleavingTest {
         node.kill();
     }
 
+    /** The node loses the copies that it holds. */
     private static void restartNode(SimulatedNode node) {
         killNode(node);
+        node.disk.erase();
         node.start();
     }
 }

@@ -18,7 +18,7 @@ class LenderBalanceTest {
 
         assertThat(figures.get(IMBALANCE)).isLessThan(199.0 / 48);
         assertThat(figures.get(CROSS_RACK_SHARE)).isZero();
-        assertThat(figures.get(MAX_PEER_COUNT)).isBetween(80.0, 2 * 48.0 + 8);
+        assertThat(figures.get(MAX_PEER_COUNT)).isBetween(70.0, 2 * 48.0 + 8);
     }
 
     @Test

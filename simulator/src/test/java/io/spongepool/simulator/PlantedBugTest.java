@@ -29,9 +29,11 @@ class PlantedBugTest {
                         "P2",
                         new Mutation("holder/Holder", "store.read(copy, get.offset(),", "store.read(copy, 0,")),
                 arguments(
-                        "owners ignore evictions, and so does the lender",
-                        "P3",
-                        new Mutation("holder/Reclaimer", "if (draining || getExcessBytes() > 0)", "if (draining)")),
+                        "the lender evicts nothing", "P3", new Mutation("pool/CachedSlots", "eviction.request();", "")),
+                arguments(
+                        "writes ignore the release budget",
+                        "P7",
+                        new Mutation("pool/WriteQueue", "&& disk.getUnwrittenBytes() < budget.getLimitBytes()", "")),
                 arguments(
                         "busy counts as full",
                         "P4",
@@ -44,8 +46,8 @@ class PlantedBugTest {
                         "P1",
                         new Mutation(
                                 "holder/HeldCopyStore",
-                                "data -> writeToDisk(copy, data, onComplete)",
-                                "data -> { data.release(); free(copy); onComplete.run(); }")),
+                                "context.metrics.add(Metric.EVICTED_BYTES_TOTAL, copy.length);",
+                                "free(copy);")),
                 arguments(
                         "lost deletes are not reconciled",
                         "P5",

@@ -38,7 +38,15 @@ class SpillEfficiencyTest {
         Hardware lender = new Hardware(53_000_000, 1L << 36, DISK_RATE);
         List<Long> taskBytes = new ArrayList<>(Collections.nCopies(taskCount, 550_000_000L));
         taskBytes.set(0, 800_000_000L);
-        var scenario = new ScaleScenario(nodeCount, 1, nodeCount, CHUNK_BYTES, LINK_RATE, 0, lender, taskBytes);
+        var scenario = new ScaleScenario(
+                nodeCount,
+                1,
+                nodeCount,
+                CHUNK_BYTES,
+                LINK_RATE,
+                new Hardware(0, 1L << 36, DISK_RATE),
+                lender,
+                taskBytes);
         assertThat(ScaleSimulation.run(scenario, 1).get("speedup of the slowest task"))
                 .isGreaterThan(minSpeedup);
     }

@@ -36,8 +36,9 @@ public final class SpongepoolDeployment implements Deployment {
         this.testbed = testbed;
         this.clientClassPath = Commands.runProcess(Launcher.configureEnvironment(
                 new ProcessBuilder(Launcher.getScript().toString(), "classpath")));
-        ClusterBuilder builder =
-                LocalCluster.builder(testbed.directory.resolve("cluster")).nodeCount(testbed.nodes.size());
+        ClusterBuilder builder = LocalCluster.builder(testbed.directory.resolve("cluster"))
+                .nodeCount(testbed.nodes.size())
+                .separateFileSystems();
         for (NodeSpec node : testbed.nodes) {
             int index = testbed.nodes.indexOf(node);
             createSettings(testbed, node).forEach((key, value) -> builder.setting(index, key, value));

@@ -56,10 +56,17 @@ public final class ClusterBuilder {
     }
 
     public ClusterBuilder diskBytes(long bytes) {
-        return setting("disk.size", String.valueOf(bytes));
+        // The nodes share one file system, so its usage says nothing about any of them.
+        return setting("disk.size", String.valueOf(bytes)).setting("disk.max-lend-percent", "100");
     }
 
     /** Sets a value for all nodes. */
+    /** Declares that each node's disk directories are on file systems of its own. */
+    public ClusterBuilder separateFileSystems() {
+        commonSettings.remove("disk.max-lend-percent");
+        return this;
+    }
+
     public ClusterBuilder setting(String key, String value) {
         commonSettings.put(key, value);
         return this;

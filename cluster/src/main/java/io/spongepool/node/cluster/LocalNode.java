@@ -12,6 +12,7 @@ import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -145,6 +146,16 @@ public final class LocalNode {
     }
 
     /** Kills the process and starts a new one. */
+    /** Kills the node and deletes its chunk files, as if its machine had been replaced. */
+    public void killAndEraseChunks() throws IOException {
+        kill();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(getDiskDirectory(), "chunks-*")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
     public void restart() throws IOException {
         kill();
         start();

@@ -6,17 +6,17 @@ import java.util.function.Supplier;
 
 /** What operators and the memory monitor ask of a node. Call every method on the core executor. None blocks. */
 public interface AdminService {
-    /** Limits local and lent chunks together. Above the limit, lent chunks are evicted first. */
-    void setPoolLimit(long bytes);
+    /**
+     * Limits local and lent chunks in memory to {@code poolBytes} together, and the unwritten part of them to {@code
+     * dirtyBytes}. Above the pool limit, lent chunks are evicted first.
+     */
+    void setPoolLimits(long poolBytes, long dirtyBytes);
 
     /** Limits lent chunks, evicts the excess and ends a drain. {@code Long.MAX_VALUE} leaves only the pool limit. */
     void setLendLimit(long bytes);
 
     /** Stops admitting chunks and has owners move all held chunks, those on disk included, to other nodes. */
     void drain();
-
-    /** Stops admitting chunks and evicts lent memory before a graceful stop. A restart forgets this state. */
-    void prepareStop();
 
     /** Ends the sessions of a stopped YARN container and returns their count. */
     int closeContainerSessions(String containerId);

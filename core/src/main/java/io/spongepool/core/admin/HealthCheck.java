@@ -143,8 +143,7 @@ final class HealthCheck {
             PeerMessage.HealthReply answer = member.getAnswer();
             if (member.isAwaitingAnswer()) {
                 obstacles.add("Asking " + member.getAddress());
-            } else if (answer != null && answer.stopping()) {
-                obstacles.add(member.getAddress() + " is stopping");
+
             } else if (answer != null && answer.held().unverifiedCount() > 0) {
                 obstacles.add(member.getAddress() + " is verifying "
                         + Text.formatCount(answer.held().unverifiedCount(), "chunk") + " after its restart");

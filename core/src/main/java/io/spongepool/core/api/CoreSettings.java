@@ -47,9 +47,9 @@ public interface CoreSettings {
         return 1_250_000_000L;
     }
 
-    /** Returns the duration of disk writes, or of link transfer, that may back lent memory. */
+    /** Returns the time in which the disks must be able to write all of the pool's unwritten bytes. */
     default Duration getBackingTime() {
-        return Duration.ofSeconds(70);
+        return Duration.ofSeconds(50);
     }
 
     /** Returns how long holders keep this node's chunks without a renewal. Renewals are nine times as frequent. */

@@ -1,7 +1,6 @@
 package io.spongepool.core.holder;
 
 import io.spongepool.core.common.ByteCounter;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.Load;
@@ -10,7 +9,9 @@ import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.PeerMessage.Put;
 import io.spongepool.core.message.PeerMessage.PutResult;
 import io.spongepool.core.message.PeerMessage.PutTarget;
-import io.spongepool.core.port.ChunkStore;
+import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.WriteQueue;
+import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.status.Metric;
 import java.util.function.Consumer;
 
@@ -24,6 +25,7 @@ final class Admission {
 
     private final NodeContext context;
     private final Capacity capacity;
+    private final WriteQueue writeQueue;
     private final HeldCopyStore store;
     private final LeaseTable leases;
     private final Reclaimer reclaimer;
@@ -35,6 +37,7 @@ final class Admission {
     Admission(NodeContext context, Capacity capacity, HeldCopyStore store, LeaseTable leases, Reclaimer reclaimer) {
         this.context = context;
         this.capacity = capacity;
+        this.writeQueue = capacity.getWriteQueue();
         this.store = store;
         this.leases = leases;
         this.reclaimer = reclaimer;
@@ -42,15 +45,18 @@ final class Admission {
     }
 
     Load getLoad() {
-        boolean diskBusy = reclaimer.isEvicting() || capacity.isDiskBusy();
+        long diskFreeBytes = getDiskFreeBytes();
         return new Load(
                 incarnation,
                 reclaimer.getAdmissionLimitBytes(),
-                getLenderBackedFreeBytes(),
-                getOwnerBackedFreeBytes(),
-                getDiskFreeBytes(),
-                diskBusy ? Load.DISK_BUSY : (int) Math.min(Load.DISK_BUSY, getDiskQueueNanos() / Durations.MILLISECOND),
-                getWindowBytes());
+                getMemoryFreeBytes(diskFreeBytes),
+                writeQueue.getBurstBytes(true),
+                diskFreeBytes,
+                capacity.isDiskBusy()
+                        ? Load.DISK_BUSY
+                        : (int) Math.min(Load.DISK_BUSY - 1, getWaitNanos(false) / Durations.MILLISECOND),
+                getWindowBytes(),
+                context.environment.disk().getWriteBytesPerSecond());
     }
 
     void onPut(NodeInfo owner, Put put) {
@@ -93,51 +99,45 @@ final class Admission {
             respond.accept(decision);
             return;
         }
-        HeldCopy copy = new HeldCopy(
-                lease, put.sequence(), put.data().length(), put.checksum(), decision == PutResult.STORED_OWNER_BACKED);
+        HeldCopy copy = new HeldCopy(lease, put.sequence(), put.data().length(), put.checksum());
         lease.copies.put(copy.sequence, copy);
-        int queuedBytes = decision == PutResult.STORED_ON_DISK ? copy.length : 0;
-        capacity.inboundDiskQueue.add(queuedBytes);
-        Runnable onComplete = () -> {
-            capacity.inboundDiskQueue.subtract(queuedBytes);
+        // Owners choose stream ids independently of each other.
+        store.write(copy, decision == PutResult.STORED_IN_MEMORY, put.ownerId() + put.streamId(), put.data(), () -> {
             if (copy.state != HeldCopy.State.FREED) {
                 context.metrics.add(Metric.ADMITTED_BYTES_TOTAL, copy.length);
             }
             respond.accept(getResult(copy));
             reclaimer.requestProgress();
-        };
-        if (decision == PutResult.STORED_ON_DISK) {
-            store.writeToDisk(copy, put.data(), onComplete);
-        } else {
-            store.writeToMemory(copy, put.data(), onComplete);
-        }
+        });
     }
 
     private PutResult decidePutResult(Lease lease, Put put) {
-        int slotBytes = ChunkStore.getSlotBytes(put.data().length());
+        int slotBytes = DiskStore.getSlotBytes(put.data().length());
         if (put.sequence() < lease.horizon) {
             return PutResult.BUSY;
         }
-        if (put.target() == PutTarget.DISK) {
-            if (getDiskFreeBytes() < slotBytes) {
-                return PutResult.FULL;
-            }
-            // Half of the inbound buffer stays free for puts to memory.
-            boolean backedUp = getDiskQueueNanos() > MAX_DISK_QUEUE_NANOS
-                    || capacity.inboundDiskQueue.get() > context.settings.getInboundBufferBytes() / 2;
-            return backedUp || reclaimer.isEvicting() ? PutResult.BUSY : PutResult.STORED_ON_DISK;
+        boolean inMemory = put.target() != PutTarget.DISK;
+        long diskFreeBytes = getDiskFreeBytes();
+        if ((inMemory ? getMemoryFreeBytes(diskFreeBytes) : diskFreeBytes) < slotBytes) {
+            return PutResult.FULL;
         }
-        if (put.target() == PutTarget.MEMORY_OWNER_BACKED && getOwnerBackedFreeBytes() >= slotBytes) {
-            return PutResult.STORED_OWNER_BACKED;
+        // A quarter of the inbound buffer stays free for puts that need not wait.
+        long waitNanos = getWaitNanos(inMemory);
+        long pendingBytes = writeQueue.getPendingBytes(false);
+        if (pendingBytes > 0
+                && waitNanos > 0
+                && (waitNanos > MAX_DISK_QUEUE_NANOS
+                        || pendingBytes > context.settings.getInboundBufferBytes() / 4 * 3)) {
+            return PutResult.BUSY;
         }
-        return getLenderBackedFreeBytes() >= slotBytes ? PutResult.STORED_IN_MEMORY : PutResult.FULL;
+        return inMemory ? PutResult.STORED_IN_MEMORY : PutResult.STORED_ON_DISK;
     }
 
     private static PutResult getResult(HeldCopy copy) {
-        if (copy.isInMemory()) {
-            return copy.ownerBacked ? PutResult.STORED_OWNER_BACKED : PutResult.STORED_IN_MEMORY;
+        if (!copy.isStored()) {
+            return PutResult.BUSY;
         }
-        return copy.isOnDisk() ? PutResult.STORED_ON_DISK : PutResult.BUSY;
+        return copy.inMemory ? PutResult.STORED_IN_MEMORY : PutResult.STORED_ON_DISK;
     }
 
     private void sendReply(NodeInfo owner, Put put, PutResult result) {
@@ -148,34 +148,22 @@ final class Admission {
         return context.getRunningNanos() - lease.lastPutNanos <= ACTIVE_OWNER_NANOS;
     }
 
-    private long getMemoryFreeBytes() {
-        return Math.max(
-                0,
-                Math.min(capacity.getPoolFreeBytes(), reclaimer.getAdmissionLimitBytes() - capacity.lentMemory.get()));
-    }
-
-    private long getLenderBackedFreeBytes() {
-        return context.environment.metadataLog().canGrow()
-                ? Math.min(getMemoryFreeBytes(), capacity.getBackingFreeBytes())
-                : 0;
-    }
-
-    private long getOwnerBackedFreeBytes() {
-        long linkBytes = Durations.getBytesIn(
-                context.settings.getBackingTime().toNanos(), context.settings.getLinkBytesPerSecond());
-        return Math.max(0, Math.min(getMemoryFreeBytes(), linkBytes - store.ownerBackedBytes.get()));
+    private long getMemoryFreeBytes(long diskFreeBytes) {
+        long lendableBytes =
+                reclaimer.getAdmissionLimitBytes() - capacity.getLentMemory().getUsedBytes();
+        return Math.max(0, Math.min(diskFreeBytes, Math.min(capacity.getPoolFreeBytes(), lendableBytes)));
     }
 
     private long getDiskFreeBytes() {
-        return reclaimer.isAdmittingToDisk()
-                        && context.environment.metadataLog().canGrow()
-                ? capacity.getDiskFreeBytes()
+        return !reclaimer.isDraining() && context.environment.metadataLog().canGrow()
+                ? capacity.getLendableDiskBytes()
                 : 0;
     }
 
-    private long getDiskQueueNanos() {
+    private long getWaitNanos(boolean inMemory) {
         return Durations.getTransferNanos(
-                capacity.inboundDiskQueue.get(), context.environment.disk().getWriteBytesPerSecond());
+                Math.max(0, -writeQueue.getBurstBytes(inMemory)),
+                context.environment.disk().getWriteBytesPerSecond());
     }
 
     private int getWindowBytes() {

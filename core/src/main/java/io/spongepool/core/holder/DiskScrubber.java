@@ -39,7 +39,7 @@ final class DiskScrubber {
         if (store.diskSuspect && !running) {
             store.diskSuspect = false;
             for (Lease lease : leases.getLeases()) {
-                lease.copies.values().stream().filter(HeldCopy::isOnDisk).forEach(queue::add);
+                lease.copies.values().stream().filter(HeldCopy::isStored).forEach(queue::add);
             }
             verifyNextCopy();
         } else if (!running && !timedOutCopies.isEmpty() && context.getNanos() >= retryNanos) {
@@ -50,7 +50,7 @@ final class DiskScrubber {
     }
 
     private void verifyNextCopy() {
-        while (!queue.isEmpty() && !queue.element().isOnDisk()) {
+        while (!queue.isEmpty() && !queue.element().isStored()) {
             queue.remove();
         }
         HeldCopy copy = queue.poll();
@@ -65,7 +65,7 @@ final class DiskScrubber {
                 copy,
                 Callback.of(
                         data -> {
-                            copy.state = HeldCopy.State.ON_DISK;
+                            copy.state = HeldCopy.State.STORED;
                             data.release();
                             proceed.run();
                         },

@@ -1,16 +1,14 @@
 package io.spongepool.core.holder;
 
 import io.spongepool.core.log.LogRecord;
-import io.spongepool.core.port.ChunkStore;
+import io.spongepool.core.port.DiskStore;
 
 /** One copy of another node's chunk. */
 final class HeldCopy {
     enum State {
         WRITING,
-        IN_MEMORY,
-        EVICTING,
-        ON_DISK,
-        /** On disk since before a restart. The disk may have been replaced, so the checksum decides. */
+        STORED,
+        /** Stored since before a restart. The disk may have been replaced, so the checksum decides. */
         UNVERIFIED,
         FREED
     }
@@ -19,38 +17,43 @@ final class HeldCopy {
     final long sequence;
     final int length;
     final int checksum;
-    final boolean ownerBacked;
     State state = State.WRITING;
     long address;
-
+    /** The copy counts as lent memory. */
+    boolean inMemory;
     /** The copy existed when a pass of {@link PeriodicScrubber} started. */
     boolean seenByScrubber;
-
-    /** The last read timed out. Inventories omit the copy, so that its owner repairs it, but reads are still tried. */
+    /** The last read timed out. */
     boolean timedOut;
+    /** The disk has refused the copy, which exists only until the kernel drops its pages. */
+    boolean writeBackFailed;
 
-    HeldCopy(Lease lease, long sequence, int length, int checksum, boolean ownerBacked) {
+    HeldCopy(Lease lease, long sequence, int length, int checksum) {
         this.lease = lease;
         this.sequence = sequence;
         this.length = length;
         this.checksum = checksum;
-        this.ownerBacked = ownerBacked;
     }
 
     int getSlotBytes() {
-        return ChunkStore.getSlotBytes(length);
+        return DiskStore.getSlotBytes(length);
+    }
+
+    boolean isStored() {
+        return state == State.STORED || state == State.UNVERIFIED;
     }
 
     boolean isInMemory() {
-        return state == State.IN_MEMORY || state == State.EVICTING;
+        return inMemory;
     }
 
-    boolean needsOwnerBacking() {
-        return ownerBacked && isInMemory();
+    boolean isOnlyOnDisk() {
+        return isStored() && !inMemory;
     }
 
-    boolean isOnDisk() {
-        return state == State.ON_DISK || state == State.UNVERIFIED;
+    /** Inventories omit such a copy, so that its owner repairs it, but reads are still tried. */
+    boolean isUnreliable() {
+        return timedOut || writeBackFailed;
     }
 
     LogRecord toRecord() {

@@ -4,16 +4,17 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteCounter;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.pool.CachedSlots;
+import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.WriteQueue;
 import io.spongepool.core.port.DiskStore;
-import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.status.Metric;
 
 /** The state transitions of held copies, with their storage, accounting and log records. */
 final class HeldCopyStore {
-    final ByteCounter ownerBackedBytes = new ByteCounter("owner-backed memory");
+    /** The copies that are only on disk. */
     final ByteCounter diskBytes = new ByteCounter("held disk space");
 
     /** Some disk copies may be unreadable. {@link DiskScrubber} clears this. */
@@ -24,83 +25,43 @@ final class HeldCopyStore {
 
     private final NodeContext context;
     private final Capacity capacity;
-    private final MemoryStore memory;
+    private final CachedSlots memory;
     private final DiskStore disk;
 
     HeldCopyStore(NodeContext context, Capacity capacity) {
         this.context = context;
         this.capacity = capacity;
-        this.memory = context.environment.lentMemory();
+        this.memory = capacity.getLentMemory();
         this.disk = context.environment.disk();
     }
 
-    /** Stores a new copy in memory. When {@code onComplete} runs, it is IN_MEMORY or FREED. */
-    void writeToMemory(HeldCopy copy, Payload data, Runnable onComplete) {
-        chargeMemory(copy, copy.getSlotBytes());
-        memory.write(
-                data,
-                copy.getSlotBytes(),
-                Callback.of(
-                        address -> {
-                            copy.address = address;
-                            if (copy.state == HeldCopy.State.FREED) {
-                                freeMemory(copy);
-                            } else {
-                                markInMemory(copy);
-                            }
-                            onComplete.run();
-                        },
-                        failure -> {
-                            capacity.recordMemoryFailure();
-                            chargeMemory(copy, -copy.getSlotBytes());
-                            free(copy);
-                            onComplete.run();
-                        }));
-    }
-
-    /** Stores a new or an evicting copy on disk. After a failure a new one is FREED and an evicting one IN_MEMORY. */
-    void writeToDisk(HeldCopy copy, Payload data, Runnable onComplete) {
-        disk.write(
-                data,
-                copy.state == HeldCopy.State.EVICTING,
-                Callback.of(
-                        address -> {
-                            if (copy.state == HeldCopy.State.FREED) {
-                                disk.free(address, copy.getSlotBytes());
-                            } else {
-                                if (copy.isInMemory()) {
-                                    freeMemory(copy);
-                                    context.metrics.add(Metric.EVICTED_BYTES_TOTAL, copy.length);
-                                }
-                                copy.address = address;
-                                copy.state = HeldCopy.State.ON_DISK;
-                                diskBytes.add(copy.getSlotBytes());
-                                context.appendRecord(copy.toRecord());
-                            }
-                            onComplete.run();
-                        },
-                        failure -> {
-                            capacity.recordDiskFailure();
-                            if (copy.isInMemory()) {
-                                markInMemory(copy);
-                            } else {
-                                free(copy);
-                            }
-                            onComplete.run();
-                        }));
-    }
-
-    /** Moves a copy from memory to this node's disk, which does not change its location for the owner. */
-    void evict(HeldCopy copy, Runnable onComplete) {
-        copy.lease.getMemoryCopies(copy.ownerBacked).remove(copy.address);
-        copy.lease.requestedMoves.remove(copy);
-        copy.state = HeldCopy.State.EVICTING;
-        readVerified(copy, Callback.of(data -> writeToDisk(copy, data, onComplete), failure -> {
-            if (copy.isInMemory()) {
-                markInMemory(copy);
-            }
-            onComplete.run();
-        }));
+    /** Stores a new copy. When {@code onComplete} runs, it is STORED or FREED. */
+    void write(HeldCopy copy, boolean inMemory, long streamId, Payload data, Runnable onComplete) {
+        copy.inMemory = inMemory;
+        chargeCopy(copy, 1);
+        capacity.getWriteQueue()
+                .submitWrite(
+                        WriteQueue.Kind.of(false, inMemory),
+                        data,
+                        streamId,
+                        Callback.of(
+                                address -> {
+                                    copy.address = address;
+                                    if (copy.state == HeldCopy.State.FREED) {
+                                        freeSlot(copy);
+                                    } else {
+                                        copy.state = HeldCopy.State.STORED;
+                                        context.appendRecord(copy.toRecord());
+                                        registerSlot(copy);
+                                    }
+                                    onComplete.run();
+                                },
+                                failure -> {
+                                    capacity.recordDiskFailure();
+                                    chargeCopy(copy, -1);
+                                    free(copy);
+                                    onComplete.run();
+                                }));
     }
 
     void read(HeldCopy copy, int offset, int length, Callback<Payload> callback) {
@@ -113,7 +74,7 @@ final class HeldCopyStore {
                 copy,
                 Callback.of(
                         data -> {
-                            copy.state = HeldCopy.State.ON_DISK;
+                            copy.state = HeldCopy.State.STORED;
                             Payload range = data.slice(offset, length);
                             data.release();
                             callback.onSuccess(range);
@@ -127,47 +88,43 @@ final class HeldCopyStore {
             return false;
         }
         copy.state = HeldCopy.State.UNVERIFIED;
+        copy.inMemory = disk.isCached(copy.address);
         diskSuspect = true;
-        diskBytes.add(copy.getSlotBytes());
+        chargeCopy(copy, 1);
+        registerSlot(copy);
         return true;
     }
 
     void free(HeldCopy copy) {
-        boolean inMemory = copy.isInMemory();
-        boolean onDisk = copy.isOnDisk();
+        boolean stored = copy.isStored();
         copy.state = HeldCopy.State.FREED;
         copy.lease.copies.remove(copy.sequence, copy);
         copy.lease.requestedMoves.remove(copy);
-        if (inMemory) {
-            copy.lease.getMemoryCopies(copy.ownerBacked).remove(copy.address);
-            freeMemory(copy);
-        } else if (onDisk) {
+        if (stored) {
             context.appendRecord(new LogRecord.CopyFreed(copy.lease.ownerId, copy.sequence));
-            disk.free(copy.address, copy.getSlotBytes());
-            diskBytes.subtract(copy.getSlotBytes());
+            freeSlot(copy);
         }
     }
 
     private void readSlot(HeldCopy copy, int offset, int length, Callback<Payload> callback) {
-        if (copy.isInMemory()) {
-            memory.read(copy.address, offset, length, callback);
-        } else if (copy.isOnDisk()) {
-            disk.read(
-                    copy.address,
-                    offset,
-                    length,
-                    Callback.of(
-                            data -> {
-                                copy.timedOut = false;
-                                callback.onSuccess(data);
-                            },
-                            failure -> {
-                                diskSuspect |= !copy.timedOut;
-                                copy.timedOut = failure.kind() == Failure.Kind.TIMEOUT;
-                                callback.onFailure(failure);
-                            }));
-        } else {
+        if (!copy.isStored()) {
             callback.onFailure(createMissingFailure(copy));
+            return;
+        }
+        Callback<Payload> completion = Callback.of(
+                data -> {
+                    copy.timedOut = false;
+                    callback.onSuccess(data);
+                },
+                failure -> {
+                    diskSuspect |= !copy.timedOut;
+                    copy.timedOut = failure.kind() == Failure.Kind.TIMEOUT;
+                    callback.onFailure(failure);
+                });
+        if (copy.inMemory) {
+            disk.readCached(copy.address, offset, length, completion);
+        } else {
+            disk.read(copy.address, offset, length, completion);
         }
     }
 
@@ -197,18 +154,28 @@ final class HeldCopyStore {
         return new Failure(Failure.Kind.UNAVAILABLE, "Copy " + copy.sequence + " is " + copy.state);
     }
 
-    private static void markInMemory(HeldCopy copy) {
-        copy.state = HeldCopy.State.IN_MEMORY;
-        copy.lease.getMemoryCopies(copy.ownerBacked).put(copy.address, copy);
+    private void registerSlot(HeldCopy copy) {
+        if (copy.inMemory) {
+            memory.addSlot(copy.address, copy.getSlotBytes(), () -> {
+                chargeCopy(copy, -1);
+                copy.inMemory = false;
+                chargeCopy(copy, 1);
+                context.metrics.add(Metric.EVICTED_BYTES_TOTAL, copy.length);
+            });
+        }
     }
 
-    private void freeMemory(HeldCopy copy) {
-        memory.free(copy.address, copy.getSlotBytes());
-        chargeMemory(copy, -copy.getSlotBytes());
+    private void freeSlot(HeldCopy copy) {
+        memory.removeSlot(copy.address);
+        disk.free(copy.address, copy.getSlotBytes());
+        chargeCopy(copy, -1);
     }
 
-    private void chargeMemory(HeldCopy copy, int delta) {
-        capacity.lentMemory.add(delta);
-        (copy.ownerBacked ? ownerBackedBytes : capacity.backing).add(delta);
+    private void chargeCopy(HeldCopy copy, long sign) {
+        if (copy.inMemory) {
+            memory.chargeBytes(sign * copy.getSlotBytes());
+        } else {
+            diskBytes.add(sign * copy.getSlotBytes());
+        }
     }
 }

@@ -2,13 +2,13 @@ package io.spongepool.core.holder;
 
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.common.ByteSemaphore;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import java.util.function.Consumer;
 
@@ -23,16 +23,19 @@ public final class Holder {
     private final Admission admission;
     private final DiskScrubber diskScrubber;
     private final PeriodicScrubber periodicScrubber;
+    private final ByteSemaphore memoryReadBuffers;
     private final ByteSemaphore diskReadBuffers;
 
     public Holder(NodeContext context, Capacity capacity) {
         this.context = context;
         this.store = new HeldCopyStore(context, capacity);
         this.leases = new LeaseTable(context, store);
+        capacity.addWriteBackFailureListener(leases::onWriteBackFailure);
         this.reclaimer = new Reclaimer(context, capacity, store, leases);
         this.admission = new Admission(context, capacity, store, leases, reclaimer);
         this.diskScrubber = new DiskScrubber(context, store, leases);
         this.periodicScrubber = new PeriodicScrubber(context, capacity, store, leases);
+        this.memoryReadBuffers = new ByteSemaphore("memory read buffers", context.settings.getInboundBufferBytes() / 4);
         this.diskReadBuffers = new ByteSemaphore("disk read buffers", context.settings.getInboundBufferBytes() / 2);
     }
 
@@ -103,14 +106,18 @@ public final class Holder {
         HeldCopy copy = leases.findCopy(get.ownerId(), get.sequence());
         if (copy == null || get.offset() < 0 || get.length() <= 0 || get.length() > copy.length - get.offset()) {
             sendGetFailure(owner, get, PeerMessage.GetError.MISSING);
-        } else if (!copy.isOnDisk()) {
-            serveGet(owner, get, copy, () -> {});
-        } else if (diskReadBuffers.getWaiterCount() >= MAX_QUEUED_READS) {
+        } else if (getReadBuffers(copy).getWaiterCount() >= MAX_QUEUED_READS) {
             sendGetFailure(owner, get, PeerMessage.GetError.BUSY);
         } else {
             int bytes = copy.state == HeldCopy.State.UNVERIFIED ? copy.length : get.length();
-            diskReadBuffers.acquire(bytes, () -> serveGet(owner, get, copy, () -> diskReadBuffers.release(bytes)));
+            ByteSemaphore buffers = getReadBuffers(copy);
+            buffers.acquire(bytes, () -> serveGet(owner, get, copy, () -> buffers.release(bytes)));
         }
+    }
+
+    /** Reads from memory have their own buffers, so that they never wait for a disk. */
+    private ByteSemaphore getReadBuffers(HeldCopy copy) {
+        return copy.inMemory ? memoryReadBuffers : diskReadBuffers;
     }
 
     private void serveGet(NodeInfo owner, PeerMessage.Get get, HeldCopy copy, Runnable onComplete) {

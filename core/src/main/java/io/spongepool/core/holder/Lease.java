@@ -16,9 +16,6 @@ final class Lease {
     /** The copies that the owner has been asked to move. */
     final Set<HeldCopy> requestedMoves = new HashSet<>();
 
-    private final NavigableMap<Long, HeldCopy> ownerBackedCopies = new TreeMap<>();
-    private final NavigableMap<Long, HeldCopy> lenderBackedCopies = new TreeMap<>();
-
     /** Unknown after a restart, until the owner renews. */
     @Nullable
     NodeInfo owner;
@@ -32,10 +29,5 @@ final class Lease {
 
     Lease(long ownerId) {
         this.ownerId = ownerId;
-    }
-
-    /** Returns the copies in state IN_MEMORY with the given backing, by address. */
-    NavigableMap<Long, HeldCopy> getMemoryCopies(boolean ownerBacked) {
-        return ownerBacked ? ownerBackedCopies : lenderBackedCopies;
     }
 }

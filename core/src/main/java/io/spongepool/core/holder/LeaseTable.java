@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,24 +73,32 @@ final class LeaseTable {
         Lease lease = renewLease(owner, renew.ownerId(), renew.leaseMillis());
         lease.horizon = Math.max(lease.horizon, renew.horizon());
         if (renew.start() > renew.horizon()
-                || (SequenceDigest.compute(lease.copies, renew.start(), renew.horizon(), HeldCopy::needsOwnerBacking)
+                || (SequenceDigest.compute(lease.copies, renew.start(), renew.horizon(), HeldCopy::isInMemory)
                                 == renew.digest()
-                        && lease.copies.values().stream().noneMatch(copy -> copy.timedOut))) {
+                        && lease.copies.values().stream().noneMatch(HeldCopy::isUnreliable))) {
             return new PeerMessage.LoadReply(renew.requestId(), load);
         }
         List<Long> sequences = lease.copies.subMap(renew.start(), renew.horizon()).values().stream()
-                .filter(copy -> !copy.timedOut)
+                .filter(copy -> !copy.isUnreliable())
                 .map(copy -> copy.sequence)
                 .limit(PeerMessage.MAX_SEQUENCE_COUNT)
                 .toList();
         long end = sequences.size() < PeerMessage.MAX_SEQUENCE_COUNT
                 ? renew.horizon()
                 : sequences.get(sequences.size() - 1) + 1;
-        List<Long> ownerBackedSequences = lease.copies.subMap(renew.start(), end).values().stream()
-                .filter(HeldCopy::needsOwnerBacking)
+        List<Long> memorySequences = lease.copies.subMap(renew.start(), end).values().stream()
+                .filter(HeldCopy::isInMemory)
                 .map(copy -> copy.sequence)
                 .toList();
-        return new PeerMessage.Inventory(renew.requestId(), load, end, sequences, ownerBackedSequences);
+        return new PeerMessage.Inventory(renew.requestId(), load, end, sequences, memorySequences);
+    }
+
+    void onWriteBackFailure(Set<Long> addresses) {
+        for (Lease lease : leases.values()) {
+            for (HeldCopy copy : lease.copies.values()) {
+                copy.writeBackFailed |= copy.isStored() && addresses.contains(copy.address);
+            }
+        }
     }
 
     void expireLeases() {
@@ -113,7 +122,7 @@ final class LeaseTable {
     void replay(LogRecord record) {
         if (record instanceof LogRecord.CopyStored stored) {
             Lease lease = leases.computeIfAbsent(stored.ownerId(), Lease::new);
-            HeldCopy copy = new HeldCopy(lease, stored.sequence(), stored.length(), stored.checksum(), false);
+            HeldCopy copy = new HeldCopy(lease, stored.sequence(), stored.length(), stored.checksum());
             copy.address = stored.address();
             lease.copies.put(copy.sequence, copy);
         } else if (record instanceof LogRecord.CopyFreed freed) {
@@ -133,7 +142,7 @@ final class LeaseTable {
     void writeSnapshot(Consumer<LogRecord> output) {
         for (Lease lease : leases.values()) {
             lease.copies.values().stream()
-                    .filter(HeldCopy::isOnDisk)
+                    .filter(HeldCopy::isStored)
                     .map(HeldCopy::toRecord)
                     .forEach(output);
         }

@@ -1,9 +1,9 @@
 package io.spongepool.core.holder;
 
 import io.spongepool.core.api.Callback;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -51,7 +51,9 @@ final class PeriodicScrubber {
             return;
         }
         long trafficBytes = getTrafficBytes();
-        boolean busy = trafficBytes != previousTrafficBytes || (queue.element().isOnDisk() && capacity.isDiskBusy());
+        boolean busy = trafficBytes != previousTrafficBytes
+                || (queue.element().isOnlyOnDisk()
+                        && (capacity.isDiskBusy() || context.environment.disk().isContended()));
         previousTrafficBytes = trafficBytes;
         if (!reading && nowNanos >= nextReadNanos + (busy ? BUSY_READ_INTERVAL_NANOS : 0)) {
             verifyCopy(queue.remove(), nowNanos);

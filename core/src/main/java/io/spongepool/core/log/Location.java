@@ -21,17 +21,19 @@ public sealed interface Location {
 
     record Staged(long address, int capacity) implements MemorySlot {}
 
+    /** A placed chunk that release 0.1.0 left on tmpfs. The owner moves it to the disk store. */
     record LocalMemory(long address, int capacity) implements MemorySlot {}
 
-    record LocalDisk(long address) implements Location {
+    /** A slot in the disk store. It is in the local memory tier while it is {@code cached}. */
+    record LocalDisk(long address, boolean cached) implements Location {
         @Override
         public Tier tier() {
-            return Tier.LOCAL_DISK;
+            return cached ? Tier.LOCAL_MEMORY : Tier.LOCAL_DISK;
         }
     }
 
-    /** A copy on a holder. {@code inMemory} is the last known state; the holder may have evicted it since. */
-    record Remote(NodeInfo holder, long sequence, boolean inMemory, boolean ownerBacked) implements Location {
+    /** A copy on a holder. Each lease renewal updates {@code inMemory}. */
+    record Remote(NodeInfo holder, long sequence, boolean inMemory) implements Location {
         @Override
         public Tier tier() {
             return inMemory ? Tier.REMOTE_MEMORY : Tier.REMOTE_DISK;

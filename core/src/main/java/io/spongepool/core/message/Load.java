@@ -5,19 +5,39 @@ package io.spongepool.core.message;
  *
  * @param incarnation changes when the holder's process restarts
  * @param lendLimitBytes the most memory that the holder lends now
- * @param lenderBackedFreeBytes free memory that the holder's disks can back
- * @param ownerBackedFreeBytes free memory for chunks that their owner backs
- * @param diskQueueMillis the expected wait of a disk write, or {@link #DISK_BUSY}
+ * @param memoryFreeBytes free memory for which the holder also has disk space
+ * @param burstBytes what the holder can put in memory without waiting for its disks; if negative, its backlog
+ * @param diskQueueMillis the expected wait of a put to disk, or {@link #DISK_BUSY}
  * @param windowBytes the unanswered put bytes allowed to each owner; one chunk is always allowed
+ * @param diskBytesPerSecond the rate at which the backlog shrinks
  */
 public record Load(
         long incarnation,
         long lendLimitBytes,
-        long lenderBackedFreeBytes,
-        long ownerBackedFreeBytes,
+        long memoryFreeBytes,
+        long burstBytes,
         long diskFreeBytes,
         int diskQueueMillis,
-        int windowBytes) {
+        int windowBytes,
+        long diskBytesPerSecond) {
+    /** The holder's own tasks or a reclaim need its disks. */
     public static final int DISK_BUSY = Integer.MAX_VALUE;
-    public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0);
+
+    /** Stands for the rate of a holder that does not report one. */
+    public static final long DEFAULT_DISK_BYTES_PER_SECOND = 150 << 20;
+
+    public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0, DEFAULT_DISK_BYTES_PER_SECOND);
+
+    /** Returns this load with a window of one chunk. */
+    public Load withoutWindow() {
+        return new Load(
+                incarnation,
+                lendLimitBytes,
+                memoryFreeBytes,
+                burstBytes,
+                diskFreeBytes,
+                diskQueueMillis,
+                0,
+                diskBytesPerSecond);
+    }
 }

@@ -29,9 +29,8 @@ public sealed interface PeerMessage {
 
     /** Where a put may be stored. */
     enum PutTarget {
-        /** In memory, backed by the holder's disks. */
         MEMORY,
-        /** In memory; the owner has reserved backing, which the holder may use. */
+        /** Sent only over protocol 1. It means the same as {@link #MEMORY}. */
         MEMORY_OWNER_BACKED,
         DISK
     }
@@ -39,6 +38,7 @@ public sealed interface PeerMessage {
     /** A holder's admission decision. */
     enum PutResult {
         STORED_IN_MEMORY,
+        /** Sent only over protocol 1, in answer to {@link PutTarget#MEMORY_OWNER_BACKED}. */
         STORED_OWNER_BACKED,
         STORED_ON_DISK,
         BUSY,
@@ -55,9 +55,19 @@ public sealed interface PeerMessage {
         BUSY
     }
 
-    /** Stores a copy, and starts a lease of {@code leaseMillis} if the owner has none. */
+    /**
+     * Stores a copy, and starts a lease of {@code leaseMillis} if the owner has none. The holder keeps
+     * copies with one {@code streamId} adjacent on disk.
+     */
     record Put(
-            long requestId, long ownerId, long sequence, PutTarget target, int leaseMillis, int checksum, Payload data)
+            long requestId,
+            long ownerId,
+            long sequence,
+            PutTarget target,
+            int leaseMillis,
+            int checksum,
+            long streamId,
+            Payload data)
             implements PeerMessage {
         @Override
         public void release() {
@@ -95,10 +105,9 @@ public sealed interface PeerMessage {
             implements PeerMessage {}
 
     /**
-     * The held copies from the renewal's start up to {@code end}, exclusive, and those of them that still need the
-     * owner's backing because the holder has not evicted them to its own disk.
+     * The held copies from the renewal's start up to {@code end}, exclusive, and those of them that are in memory.
      */
-    record Inventory(long requestId, Load load, long end, List<Long> sequences, List<Long> ownerBackedSequences)
+    record Inventory(long requestId, Load load, long end, List<Long> sequences, List<Long> memorySequences)
             implements Reply {}
 
     /** Asks an owner to move copies off the sender. It has no answer; the holder repeats it. */
@@ -124,8 +133,7 @@ public sealed interface PeerMessage {
     /** Has the receiver reconcile with its holders up to {@code sequenceMark}, or allocate a mark if there is none. */
     record HealthRequest(long requestId, long sequenceMark) implements PeerMessage {}
 
-    record HealthReply(long requestId, Load load, boolean stopping, Reconciliation reconciliation, HeldChunks held)
-            implements Reply {}
+    record HealthReply(long requestId, Load load, Reconciliation reconciliation, HeldChunks held) implements Reply {}
 
     record SessionsRequest(long requestId) implements PeerMessage {}
 

@@ -1,7 +1,6 @@
 package io.spongepool.core.owner;
 
 import io.spongepool.core.api.SpillService;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
@@ -19,7 +18,7 @@ import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.peer.WorkingSet;
 import io.spongepool.core.owner.placement.CapacitySweep;
 import io.spongepool.core.owner.placement.DestinationSelector;
-import io.spongepool.core.owner.placement.TierPolicy;
+import io.spongepool.core.owner.placement.PlacementState;
 import io.spongepool.core.owner.read.CopyReader;
 import io.spongepool.core.owner.read.FileReader;
 import io.spongepool.core.owner.read.RangeFetcher;
@@ -35,17 +34,20 @@ import io.spongepool.core.owner.staging.StagingFlusher;
 import io.spongepool.core.owner.transfer.Mover;
 import io.spongepool.core.owner.transfer.Relocator;
 import io.spongepool.core.owner.transfer.Repairer;
+import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The role of a node that keeps its local tasks' files. It wires the state machines and runs them in priority order. */
 public final class Owner {
     private final NodeContext context;
+    private final Capacity capacity;
     private final Trigger progress;
     private final OwnerIdentity identity;
     private final HolderTable holders;
@@ -71,6 +73,7 @@ public final class Owner {
 
     public Owner(NodeContext context, Capacity capacity, RequestTable requests, Membership membership) {
         this.context = context;
+        this.capacity = capacity;
         progress = new Trigger(context.environment.scheduler(), this::makeProgress);
         identity = new OwnerIdentity(context.environment.random());
         holders = new HolderTable(context, requests, progress);
@@ -88,19 +91,25 @@ public final class Owner {
                 ledger,
                 workingSet,
                 mover,
-                new TierPolicy(context, capacity, ledger, selector, mover::countWaitingPlacements),
+                new PlacementState(context, capacity, ledger, selector, mover::countWaitingPlacements),
                 progress);
         sessions = new SessionTable(context, this::releaseFile);
-        appends = new AppendQueue(context, capacity, ledger, flusher, new TotalQuota(context, sessions), progress);
+        appends = new AppendQueue(context, ledger, flusher, new TotalQuota(context, sessions), progress);
         cache = new ReadCache(context.settings.getReadBufferBytes());
         CopyReader copyReader = new CopyReader(context, holders, identity, ledger);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, cache);
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);
-        relocator = new Relocator(context, capacity, ledger, selector, sweep, fetcher, mover, progress);
+        relocator = new Relocator(context, ledger, selector, sweep, fetcher, mover, progress);
         repairer = new Repairer(context, holders, ledger, rebuilder, relocator);
         reader = new FileReader(context, cache, fetcher, repairer::onRangeRead);
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);
+        capacity.getWriteQueue().setProgressListener(() -> {
+            if (ledger.getStagedBytes().get() > 0) {
+                progress.request();
+            }
+        });
+        capacity.addWriteBackFailureListener(this::onWriteBackFailure);
     }
 
     public SpillService getSpillService() {
@@ -133,6 +142,7 @@ public final class Owner {
         reader.onTick();
         repairer.onTick();
         updatePlacementRates();
+        reserveDisksForTasks();
         makeProgress();
     }
 
@@ -197,7 +207,7 @@ public final class Owner {
     }
 
     private void makeProgress() {
-        relocator.startEvictions(appends.isAllocationFailing());
+        relocator.startEvictions();
         mover.dispatchWaitingMoves();
         appends.admitAppends();
         flusher.flushStaging(appends.isBlocked());
@@ -207,12 +217,37 @@ public final class Owner {
         }
     }
 
+    /** Keeps other owners off the disks while local tasks wait for them, or have much to read back from them. */
+    private void reserveDisksForTasks() {
+        long diskBytes = 0;
+        for (Session session : sessions.getSessions()) {
+            diskBytes += session.getStoredBytes().localDisk();
+        }
+        boolean waiting = capacity.getWriteQueue().getPendingBytes(true) > 0
+                && capacity.getWriteQueue().getBurstBytes(false) < 0;
+        if (waiting
+                || diskBytes
+                        > Durations.getBytesIn(
+                                context.settings.getBackingTime().toNanos() / 8,
+                                context.environment.disk().getWriteBytesPerSecond())) {
+            capacity.recordDiskSaturation();
+        }
+    }
+
+    private void onWriteBackFailure(Set<Long> addresses) {
+        for (Session session : sessions.getSessions()) {
+            session.getFiles()
+                    .values()
+                    .forEach(file -> file.forEachChunk(chunk -> ledger.onWriteBackFailure(chunk, addresses)));
+        }
+    }
+
     private void onClusterFull(int slotBytes, int memberCount) {
         // Space may have been freed during the sweep.
         makeProgress();
         if (flusher.getUnplaceableSlotBytes() >= slotBytes && !deletes.hasUnansweredDeletes()) {
             appends.refuseBlockedAppends("No tier has room for a chunk of " + slotBytes
-                    + " bytes with its parity and disk backing, on this node or on the " + memberCount
+                    + " bytes with its parity, on this node or on the " + memberCount
                     + " other nodes that answered");
         }
     }

@@ -2,17 +2,68 @@ package io.spongepool.core.port;
 
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
-/** Slots in all disk directories of a node. */
+/**
+ * Slots in files on all disks of a node. The pool's memory is the page cache of these files, so the kernel can always
+ * take it back: it drops pages that are on disk, and makes the process that needs memory wait for the others.
+ */
 public interface DiskStore extends ChunkStore {
+    int BLOCK_BYTES = 4096;
+
+    /** Receives the store's events on the core executor. */
+    interface Listener {
+        /** Reports that {@link #getUnwrittenBytes} has fallen by {@code bytes}. */
+        void onWriteBack(long bytes);
+
+        /** Reports slots whose bytes may never reach the disk. They stay readable until the kernel drops them. */
+        void onWriteBackFailure(Set<Long> addresses);
+    }
+
+    /** Returns the capacity of a slot for {@code length} bytes. */
+    static int getSlotBytes(int length) {
+        return (Math.max(1, length) + BLOCK_BYTES - 1) & -BLOCK_BYTES;
+    }
+
+    void setListener(Listener listener);
+
     /**
-     * Stores {@code data} in a slot of {@code getSlotBytes(data.length())}. The result is the address. It fails only if
-     * no directory can store it. An {@code urgent} write overtakes the others.
+     * Copies {@code data} to the page cache, in a slot of {@code getSlotBytes(data.length())}. The result is the
+     * address. It fails only if no directory can store it. Slots with one {@code streamId} are adjacent on disk.
      */
-    void write(Payload data, boolean urgent, Callback<Long> callback);
+    void write(Payload data, long streamId, Callback<Long> callback);
+
+    /** Like {@link #read}, for a slot that has not been evicted. It does not read ahead, or wait for other reads. */
+    void readCached(long address, int offset, int length, Callback<Payload> callback);
+
+    /** Writes a slot to disk if necessary, and drops it from the page cache. The slot may be freed meanwhile. */
+    void evict(long address, Runnable onComplete);
+
+    /** Finds those of {@code addresses} that the kernel has dropped from the page cache. */
+    void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback);
+
+    /** Returns whether a restored slot is in the page cache. It blocks. */
+    boolean isCached(long address);
+
+    /**
+     * Sets the unwritten bytes above which the store writes slots to disk, and the page cache that it may fill ahead of
+     * readers.
+     */
+    void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes);
+
+    /** Returns an upper bound on the bytes that are only in memory. It reflects a write as soon as that call returns. */
+    long getUnwrittenBytes();
+
+    /** Returns the most unwritten bytes that the kernel allows on these disks, whatever memory is available. */
+    long getMaxUnwrittenBytes();
 
     /** Returns the usable space in healthy directories. It reflects a write or a free as soon as that call returns. */
     long getAvailableBytes();
+
+    /** Returns the part of {@link #getAvailableBytes} that other nodes' chunks may take. */
+    long getLendableBytes();
 
     /** Returns the positive rate that the healthy directories together sustain beside other jobs. */
     long getWriteBytesPerSecond();

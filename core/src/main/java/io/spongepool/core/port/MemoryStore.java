@@ -1,10 +1,16 @@
 package io.spongepool.core.port;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Payload;
 
-/** Slots in memory. The caller enforces the limits on allocated bytes. Adjacent addresses share a segment. */
+/** Staging: slots in memory that outlive the process. The caller enforces the limit on allocated bytes. */
 public interface MemoryStore extends ChunkStore {
+    /** Returns the capacity of the smallest slot for {@code length} bytes: a power of two from 4 KiB. */
+    static int getSlotBytes(int length) {
+        return Math.max(CoreSettings.MIN_CHUNK_BYTES, Integer.highestOneBit(Math.max(1, length - 1)) << 1);
+    }
+
     /** Allocates a slot and copies {@code data} to its start. The result is the address; the failure is NO_SPACE. */
     void write(Payload data, int capacity, Callback<Long> callback);
 

@@ -77,7 +77,7 @@ public final class Settings {
             "memory.directory",
             "/dev/shm/spongepool",
             PATH,
-            "A directory on tmpfs for staging, the local memory tier and the metadata log. It must survive a restart of the node.");
+            "A directory on tmpfs for staging and the metadata log. It must survive a restart of the node.");
     public static final Setting<Long> MEMORY_SIZE = defineSetting(
             "memory.size",
             AUTO,
@@ -87,7 +87,7 @@ public final class Settings {
             "memory.headroom",
             AUTO,
             SIZE,
-            "The memory that the pool leaves available, so that other processes can grow while a reclaim runs. `auto` is an eighth of the machine's or the cgroup's memory, and at most 16 GiB.");
+            "The memory that the pool leaves to the page cache of other jobs. `auto` is 1/32 of the machine's or the cgroup's memory, and at most 4 GiB.");
     public static final Setting<Long> STAGING_SIZE = defineSetting(
             "staging.size",
             AUTO,
@@ -114,7 +114,7 @@ public final class Settings {
             "disk.directories",
             "/var/lib/spongepool",
             createListParser(PATH, 64),
-            "Up to 64 directories for the disk tiers, one for each disk, separated by commas. Leave the value empty on a node without disks.");
+            "Up to 64 directories, one for each disk, separated by commas. They hold all chunks; those in memory are the page cache of their files. Leave the value empty on a node without disks, which then holds no chunks and spills only to other nodes.");
     public static final Setting<Long> DISK_SIZE = defineSetting(
             "disk.size",
             AUTO,
@@ -122,6 +122,11 @@ public final class Settings {
             "The cap on all disk directories together. With `auto`, only their free space limits them.");
     public static final Setting<Long> DISK_RESERVE = defineSetting(
             "disk.reserve", "1 GiB", SIZE, "The space left free on each file system for its other users.");
+    public static final Setting<Integer> DISK_MAX_LEND_PERCENT = defineSetting(
+            "disk.max-lend-percent",
+            "85",
+            createIntegerParser(0, 100),
+            "A file system takes no chunks of other nodes once it is this many percent full. YARN removes a worker at 90.");
     public static final Setting<Long> DISK_WRITE_RATE = defineSetting(
             "disk.write-rate",
             AUTO,
@@ -131,7 +136,7 @@ public final class Settings {
             "disk.backing-time",
             formatDuration(CORE_DEFAULTS.getBackingTime()),
             DURATION,
-            "The node's disks back at most the memory that they can write in this time. A higher value lends more and lengthens a reclaim.");
+            "The pool keeps at most as many unwritten bytes as the disks write in this time, so it bounds a reclaim. Chunks are written to disk after three fifths of it, at most 28 s.");
     public static final Setting<Long> CHUNK_SIZE = defineSetting(
             "chunk.size",
             Units.formatSize(CORE_DEFAULTS.getChunkBytes()),

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +19,7 @@ public final class PoolLimitController implements AutoCloseable {
     private static final Path PROC_DIRECTORY = Path.of("/proc");
     private static final long ACTIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Empty stores have nothing to give back. They are polled often, but memory, which costs more to read, is not. */
+    /** An empty pool has nothing to give back. It is polled often, but memory, which costs more to read, is not. */
     private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long IDLE_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -29,29 +29,31 @@ public final class PoolLimitController implements AutoCloseable {
 
     private final PoolLimitPolicy policy;
     private final AdminService admin;
-    private final LongSupplier residentBytes;
+    private final MemoryStore staging;
+    private final BooleanSupplier poolInUse;
     private final Executor core;
     private final Thread thread = new Thread(this::runSamplingLoop, "pool-limit");
     private final AtomicBoolean reservationAdded = new AtomicBoolean();
     private SystemMemory systemMemory = new SystemMemory(PROC_DIRECTORY);
     private long discoveryNanos = System.nanoTime();
-    private long publishedLimitBytes = -1;
+
     private volatile boolean closed;
 
-    private PoolLimitController(PoolSettings settings, AdminService admin, LongSupplier residentBytes, Executor core)
+    private PoolLimitController(
+            PoolSettings settings, AdminService admin, MemoryStore staging, BooleanSupplier poolInUse, Executor core)
             throws IOException {
         this.policy = new PoolLimitPolicy(settings);
         this.admin = admin;
-        this.residentBytes = residentBytes;
+        this.staging = staging;
+        this.poolInUse = poolInUse;
         this.core = core;
     }
 
-    /** Sets the first limit and starts sampling. {@code getResidentBytes} of both stores must be thread-safe. */
+    /** Sets the first limit and starts sampling. {@code getResidentBytes} and {@code poolInUse} must be thread-safe. */
     public static PoolLimitController start(
-            PoolSettings settings, AdminService admin, MemoryStore localMemory, MemoryStore lentMemory, Executor core)
+            PoolSettings settings, AdminService admin, MemoryStore staging, BooleanSupplier poolInUse, Executor core)
             throws IOException {
-        PoolLimitController controller = new PoolLimitController(
-                settings, admin, () -> localMemory.getResidentBytes() + lentMemory.getResidentBytes(), core);
+        PoolLimitController controller = new PoolLimitController(settings, admin, staging, poolInUse, core);
         controller.updateLimit();
         controller.thread.setDaemon(true);
         controller.thread.start();
@@ -99,10 +101,10 @@ public final class PoolLimitController implements AutoCloseable {
     private void waitForNextSample() {
         long startNanos = System.nanoTime();
         do {
-            LockSupport.parkNanos(residentBytes.getAsLong() > 0 ? ACTIVE_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS);
+            LockSupport.parkNanos(poolInUse.getAsBoolean() ? ACTIVE_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS);
         } while (!closed
                 && !reservationAdded.getAndSet(false)
-                && residentBytes.getAsLong() == 0
+                && !poolInUse.getAsBoolean()
                 && System.nanoTime() - startNanos < IDLE_SAMPLE_INTERVAL_NANOS);
     }
 
@@ -111,18 +113,16 @@ public final class PoolLimitController implements AutoCloseable {
             discoveryNanos = System.nanoTime();
             systemMemory = new SystemMemory(PROC_DIRECTORY);
         }
-        // The stores change during the read, and the smaller size never overstates the limit.
-        long earlierResidentBytes = residentBytes.getAsLong();
         List<MemoryDomain> domains = systemMemory.readDomains();
-        // Swapping the pool out raises the available memory, which would otherwise hide the pressure.
-        long storeBytes = Math.min(earlierResidentBytes, residentBytes.getAsLong()) - systemMemory.readSwappedBytes();
+        // A cgroup gets the machine's ratio, which cgroup v2 enforces.
+        double dirtyRatio = (double) systemMemory.readThrottleThresholdBytes()
+                / Math.max(1, domains.get(0).availableBytes());
+        long dirtyBytes = (long) (Math.min(1, dirtyRatio)
+                * domains.stream().mapToLong(MemoryDomain::availableBytes).min().orElseThrow());
         long limitBytes;
         synchronized (policy) {
-            limitBytes = policy.updateLimit(domains, storeBytes, System.nanoTime());
+            limitBytes = policy.updateLimit(domains, staging.getResidentBytes(), System.nanoTime());
         }
-        if (limitBytes != publishedLimitBytes) {
-            publishedLimitBytes = limitBytes;
-            core.execute(() -> admin.setPoolLimit(limitBytes));
-        }
+        core.execute(() -> admin.setPoolLimits(limitBytes, dirtyBytes));
     }
 }

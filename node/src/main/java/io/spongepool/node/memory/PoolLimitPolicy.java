@@ -46,7 +46,7 @@ final class PoolLimitPolicy {
         reservations.remove(containerId);
     }
 
-    /** Returns the new limit. {@code residentBytes} is what both memory stores occupy, staging included. */
+    /** Returns the new limit. {@code residentBytes} is what staging occupies. The pool counts as available memory. */
     long updateLimit(List<MemoryDomain> domains, long residentBytes, long nowNanos) {
         reservations.values().removeIf(reservation -> nowNanos - reservation.expiryNanos() >= 0);
         long reservedBytes =

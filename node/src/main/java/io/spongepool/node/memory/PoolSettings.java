@@ -10,12 +10,12 @@ package io.spongepool.node.memory;
 public record PoolSettings(long maxPoolBytes, long headroomBytes, long stagingBytes) {
     public static final long AUTOMATIC_HEADROOM = -1;
 
-    private static final long MAX_AUTOMATIC_HEADROOM_BYTES = 16L << 30;
+    private static final long MAX_AUTOMATIC_HEADROOM_BYTES = 4L << 30;
 
-    /** Returns the headroom in a machine or a cgroup of {@code totalBytes}. See journal/memory-headroom.md. */
+    /** Returns the headroom in a machine or a cgroup of {@code totalBytes}.  */
     long getHeadroomBytes(long totalBytes) {
         return headroomBytes != AUTOMATIC_HEADROOM
                 ? headroomBytes
-                : Math.min(MAX_AUTOMATIC_HEADROOM_BYTES, totalBytes / 8);
+                : Math.min(MAX_AUTOMATIC_HEADROOM_BYTES, totalBytes / 32);
     }
 }

@@ -1,5 +1,6 @@
 package io.spongepool.node.memory;
 
+import io.spongepool.node.os.MemoryMapping;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -81,9 +82,15 @@ public final class SystemMemory {
         return domains;
     }
 
-    /** Returns this process's anonymous memory that is in swap. */
-    long readSwappedBytes() throws IOException {
-        return 1024 * sumValues(Files.readAllLines(procDirectory.resolve("self/status")), List.of("VmSwap:"));
+    /**
+     * Returns the dirty bytes of the machine at which the kernel starts to throttle writers. That is midway between {@code
+     * vm.dirty_background_ratio} and {@code vm.dirty_ratio}, or their equivalents in bytes.
+     */
+    long readThrottleThresholdBytes() throws IOException {
+        List<String> statistics = Files.readAllLines(procDirectory.resolve("vmstat"));
+        return sumValues(statistics, List.of("nr_dirty_threshold", "nr_dirty_background_threshold"))
+                / 2
+                * MemoryMapping.PAGE_BYTES;
     }
 
     private void addHierarchy(Path cgroupPath, boolean version2, List<String> mounts) {

@@ -96,13 +96,8 @@ final class RecordDecoder {
             case RecordTags.MISSING -> new Location.Missing();
             case RecordTags.STAGED -> new Location.Staged(readVarint(), readChunkLength());
             case RecordTags.LOCAL_MEMORY -> new Location.LocalMemory(readVarint(), readChunkLength());
-            case RecordTags.LOCAL_DISK -> new Location.LocalDisk(input.getLong());
-            case RecordTags.REMOTE ->
-                new Location.Remote(
-                        readNode(),
-                        readVarint(),
-                        (tag & RecordTags.IN_MEMORY) != 0,
-                        (tag & RecordTags.OWNER_BACKED) != 0);
+            case RecordTags.LOCAL_DISK -> new Location.LocalDisk(input.getLong(), (tag & RecordTags.IN_MEMORY) != 0);
+            case RecordTags.REMOTE -> new Location.Remote(readNode(), readVarint(), (tag & RecordTags.IN_MEMORY) != 0);
             default -> throw createException("unknown chunk tag " + tag);
         };
     }

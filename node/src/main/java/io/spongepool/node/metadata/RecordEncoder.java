@@ -97,10 +97,7 @@ final class RecordEncoder {
 
     private void writeLocation(Location location, int flags) {
         if (location instanceof Location.Remote remote) {
-            output.writeByte(flags
-                    | RecordTags.REMOTE
-                    | (remote.inMemory() ? RecordTags.IN_MEMORY : 0)
-                    | (remote.ownerBacked() ? RecordTags.OWNER_BACKED : 0));
+            output.writeByte(flags | RecordTags.REMOTE | (remote.inMemory() ? RecordTags.IN_MEMORY : 0));
             writeNode(remote.holder());
             writeVarint(remote.sequence());
         } else if (location instanceof Location.MemorySlot slot) {
@@ -108,7 +105,8 @@ final class RecordEncoder {
             writeVarint(slot.address());
             writeVarint(slot.capacity());
         } else if (location instanceof Location.LocalDisk slot) {
-            output.writeByte(flags | RecordTags.LOCAL_DISK).writeLong(slot.address());
+            output.writeByte(flags | RecordTags.LOCAL_DISK | (slot.cached() ? RecordTags.IN_MEMORY : 0))
+                    .writeLong(slot.address());
         } else {
             output.writeByte(flags | RecordTags.MISSING);
         }

@@ -20,7 +20,9 @@ final class RecordTags {
     static final int REMOTE = 4;
     static final int HAS_CHECKSUM = 0x10;
     static final int IN_MEMORY = 0x20;
+    /** Release 0.1.0 set this flag. It is ignored. */
     static final int OWNER_BACKED = 0x40;
+
     static final int CHUNK_FLAGS = HAS_CHECKSUM | IN_MEMORY | OWNER_BACKED;
 
     private RecordTags() {}

@@ -52,6 +52,13 @@ final class Libc {
 
     static native int madvise(long address, long length, int advice);
 
+    static native int mincore(long address, long length, byte[] vector);
+
+    static native int sync_file_range(int descriptor, long offset, long length, int flags);
+
+    /** Returns the error number, and does not set {@code errno}. */
+    static native int posix_fadvise(int descriptor, long offset, long length, int advice);
+
     static native int getpagesize();
 
     private static native String strerror(int errno);

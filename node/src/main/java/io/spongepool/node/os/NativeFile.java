@@ -13,6 +13,7 @@ public final class NativeFile implements AutoCloseable {
     /** The alignment of buffers, offsets and lengths in direct I/O. */
     public static final int BLOCK_BYTES = 4096;
 
+    private static final int O_RDONLY = 0;
     private static final int O_RDWR = 0x2;
     private static final int O_CREAT = 0x40;
     private static final int O_EXCL = 0x80;
@@ -25,28 +26,42 @@ public final class NativeFile implements AutoCloseable {
     private static final int SEEK_DATA = 3;
     private static final int SEEK_HOLE = 4;
     private static final int ENXIO = 6;
+    private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+    private static final int POSIX_FADV_RANDOM = 1;
+    private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int POSIX_FADV_DONTNEED = 4;
+    private static final int PROT_NONE = 0;
+    private static final int MAP_SHARED = 1;
+    /** The kernel cuts a longer request to the device's read-ahead size, which is this by default. */
+    private static final int MAX_PREFETCH_BYTES = 128 << 10;
+
+    private static final ByteBuffer DISCARDED_BYTE = ByteBuffer.allocateDirect(1);
 
     final Path path;
     final int descriptor;
 
     private NativeFile(Path path, int flags) throws IOException {
         this.path = path;
-        this.descriptor = (int) Libc.invokeChecked(
-                "open", path, () -> Libc.open(path.toString(), flags | O_RDWR | O_CLOEXEC, OWNER_READ_WRITE));
+        this.descriptor = (int)
+                Libc.invokeChecked("open", path, () -> Libc.open(path.toString(), flags | O_CLOEXEC, OWNER_READ_WRITE));
     }
 
     /** Creates a file that only this user can access. It must not exist. */
     public static NativeFile create(Path path) throws IOException {
-        return new NativeFile(path, O_CREAT | O_EXCL);
+        return new NativeFile(path, O_RDWR | O_CREAT | O_EXCL);
     }
 
     public static NativeFile open(Path path) throws IOException {
-        return new NativeFile(path, 0);
+        return new NativeFile(path, O_RDWR);
+    }
+
+    public static NativeFile openReadOnly(Path path) throws IOException {
+        return new NativeFile(path, O_RDONLY);
     }
 
     /** Opens an existing file for I/O that bypasses the page cache. */
     public static NativeFile openDirect(Path path) throws IOException {
-        return new NativeFile(path, O_DIRECT);
+        return new NativeFile(path, O_RDWR | O_DIRECT);
     }
 
     public long getLength() throws IOException {
@@ -89,6 +104,58 @@ public final class NativeFile implements AutoCloseable {
                 "fallocate(PUNCH_HOLE)",
                 path,
                 () -> Libc.fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length));
+    }
+
+    /** Writes the dirty pages of a range to the device and waits for them. It does not survive a power loss. */
+    public void writeBackRange(long offset, long length) throws IOException {
+        Libc.invokeChecked(
+                "sync_file_range",
+                path,
+                () -> Libc.sync_file_range(descriptor, offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT));
+    }
+
+    /** Makes reads through this descriptor fetch only the pages that they ask for. */
+    public void disableReadAhead() {
+        Libc.posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    }
+
+    /** Starts to read a range into the page cache. */
+    public void prefetchRange(long offset, long length) {
+        for (long position = 0; position < length; position += MAX_PREFETCH_BYTES) {
+            Libc.posix_fadvise(
+                    descriptor,
+                    offset + position,
+                    Math.min(MAX_PREFETCH_BYTES, length - position),
+                    POSIX_FADV_WILLNEED);
+        }
+    }
+
+    /** Blocks until the page at {@code offset} has been read. */
+    public void waitForPage(long offset) throws IOException {
+        Libc.invokeChecked("pread", path, () -> Libc.pread(descriptor, getAddress(DISCARDED_BYTE), 1, offset));
+    }
+
+    /** Drops the clean pages of a range from the page cache. */
+    public void dropRange(long offset, long length) {
+        Libc.posix_fadvise(descriptor, offset, length, POSIX_FADV_DONTNEED);
+    }
+
+    /** Returns whether the page at each of {@code offsets}, which are below {@code fileLength}, is in the page cache. */
+    public boolean[] findCachedPages(int[] offsets, long fileLength) throws IOException {
+        long address =
+                Libc.invokeChecked("mmap", path, () -> Libc.mmap(0, fileLength, PROT_NONE, MAP_SHARED, descriptor, 0));
+        try {
+            boolean[] cached = new boolean[offsets.length];
+            byte[] vector = new byte[1];
+            for (int index = 0; index < offsets.length; index++) {
+                long page = address + (offsets[index] & -MemoryMapping.PAGE_BYTES);
+                Libc.invokeChecked("mincore", path, () -> Libc.mincore(page, 1, vector));
+                cached[index] = (vector[0] & 1) != 0;
+            }
+            return cached;
+        } finally {
+            Libc.munmap(address, fileLength);
+        }
     }
 
     /** Fills the remaining bytes of the direct buffer {@code target} from {@code offset}. */

@@ -75,6 +75,7 @@ final class MessageDecoder {
                         readEnum(PeerMessage.PutTarget.values()),
                         readLeaseMillis(),
                         readInt(),
+                        version >= 2 ? readLong() : 0,
                         payload);
             case PUT_REPLY ->
                 new PeerMessage.PutReply(readLong(), readLoad(), readEnum(PeerMessage.PutResult.values()));
@@ -117,7 +118,6 @@ final class MessageDecoder {
                 new PeerMessage.HealthReply(
                         readLong(),
                         readLoad(),
-                        readBoolean(),
                         new Reconciliation(readLong(), readLong(), readInt(), readInt()),
                         new HeldChunks(
                                 readList(
@@ -142,7 +142,20 @@ final class MessageDecoder {
     }
 
     private Load readLoad() {
-        return new Load(readLong(), readLong(), readLong(), readLong(), readLong(), readInt(), readInt());
+        long incarnation = readLong();
+        long lendLimitBytes = readLong();
+        long memoryFreeBytes = readLong();
+        long burstBytes = readLong();
+        // A holder of version 1 never waits for its disks to put a chunk in memory.
+        return new Load(
+                incarnation,
+                lendLimitBytes,
+                memoryFreeBytes,
+                version >= 2 ? burstBytes : memoryFreeBytes,
+                readLong(),
+                readInt(),
+                readInt(),
+                version >= 2 ? readLong() : Load.DEFAULT_DISK_BYTES_PER_SECOND);
     }
 
     private NodeSummary readSummary() {

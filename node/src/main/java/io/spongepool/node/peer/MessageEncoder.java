@@ -37,6 +37,9 @@ final class MessageEncoder {
             output.writeLong(put.requestId()).writeLong(put.ownerId()).writeLong(put.sequence());
             writeEnum(put.target());
             output.writeInt(put.leaseMillis()).writeInt(put.checksum());
+            if (version >= 2) {
+                output.writeLong(put.streamId());
+            }
             return FrameType.PUT;
         } else if (message instanceof PeerMessage.Get get) {
             output.writeLong(get.requestId()).writeLong(get.ownerId()).writeLong(get.sequence());
@@ -96,7 +99,7 @@ final class MessageEncoder {
         } else if (message instanceof PeerMessage.Inventory inventory) {
             output.writeLong(inventory.end());
             writeList(inventory.sequences(), output::writeLong);
-            writeList(inventory.ownerBackedSequences(), output::writeLong);
+            writeList(inventory.memorySequences(), output::writeLong);
             return FrameType.INVENTORY;
         } else if (message instanceof PeerMessage.SampleReply reply) {
             output.writeInt(reply.memberCount());
@@ -130,7 +133,7 @@ final class MessageEncoder {
 
     private void writeHealth(PeerMessage.HealthReply reply) {
         Reconciliation reconciliation = reply.reconciliation();
-        output.writeBoolean(reply.stopping());
+
         output.writeLong(reconciliation.ownerId()).writeLong(reconciliation.sequenceMark());
         output.writeInt(reconciliation.pendingHolderCount()).writeInt(reconciliation.degradedStripeCount());
         writeList(reply.held().owners(), owner -> {
@@ -148,8 +151,12 @@ final class MessageEncoder {
 
     private void writeLoad(Load load) {
         output.writeLong(load.incarnation()).writeLong(load.lendLimitBytes());
-        output.writeLong(load.lenderBackedFreeBytes()).writeLong(load.ownerBackedFreeBytes());
+        // In version 1 the second field offers memory that the owner has to back.
+        output.writeLong(load.memoryFreeBytes()).writeLong(version >= 2 ? load.burstBytes() : 0);
         output.writeLong(load.diskFreeBytes()).writeInt(load.diskQueueMillis()).writeInt(load.windowBytes());
+        if (version >= 2) {
+            output.writeLong(load.diskBytesPerSecond());
+        }
     }
 
     private void writeSummary(NodeSummary summary) {

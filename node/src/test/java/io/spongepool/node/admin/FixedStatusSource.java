@@ -41,7 +41,7 @@ public record FixedStatusSource(int nodeCount, String taskName, Map<Metric, Long
     private NodeSummary createSummary(int index) {
         return new NodeSummary(
                 new NodeInfo("worker" + index + ":7420", "worker" + index, "/rack-%02d".formatted(index / 40)),
-                new Load(1, 10L << 30, 0, 0, 0, 0, 0),
+                new Load(1, 10L << 30, 0, 0, 0, 0, 0, 1),
                 index % 97 == 5 ? HolderState.RECLAIMING : HolderState.ACTIVE,
                 (index % 11L) << 30,
                 0,

@@ -12,12 +12,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PoolLimitPolicyTest {
     private static final long GIB = 1 << 30;
 
-    /** The machine has 64 GiB, so the headroom is 8 GiB. */
+    /** The machine has 64 GiB, so the headroom is 2 GiB. */
     private final PoolLimitPolicy policy =
             new PoolLimitPolicy(new PoolSettings(40 * GIB, PoolSettings.AUTOMATIC_HEADROOM, GIB));
 
     @ParameterizedTest
-    @CsvSource({"60, 0, 40", "30, 0, 21", "20, 10, 21", "2, 10, 3", "2, 0, 0"})
+    @CsvSource({"60, 0, 40", "24, 0, 21", "14, 10, 21", "1, 5, 3", "2, 0, 0"})
     void leavesHeadroomAndStagingWithinCap(long availableGib, long residentGib, long expectedGib) {
         assertThat(updateLimit(availableGib, residentGib, 0)).isEqualTo(expectedGib);
     }
@@ -26,18 +26,18 @@ class PoolLimitPolicyTest {
     void followsTightestDomainWithItsOwnHeadroom() {
         List<MemoryDomain> domains = List.of(new MemoryDomain(64 * GIB, 60 * GIB), new MemoryDomain(8 * GIB, 6 * GIB));
 
-        assertThat(policy.updateLimit(domains, 0, 0)).isEqualTo(4 * GIB);
+        assertThat(policy.updateLimit(domains, 0, 0)).isEqualTo(4 * GIB + 3 * GIB / 4);
         assertThat(new PoolLimitPolicy(new PoolSettings(Long.MAX_VALUE, 3 * GIB, 0)).updateLimit(domains, 0, 0))
                 .isEqualTo(3 * GIB);
     }
 
     @Test
     void fallsAtOnceAndRisesOnlyToSustainedLevel() {
-        assertThat(updateLimit(30, 0, 0)).isEqualTo(21);
-        assertThat(updateLimit(10, 0, 1)).isEqualTo(1);
-        assertThat(updateLimit(30, 0, 2)).isEqualTo(1);
-        assertThat(updateLimit(20, 0, 4)).isEqualTo(1);
-        assertThat(updateLimit(30, 0, 7)).isEqualTo(11);
+        assertThat(updateLimit(24, 0, 0)).isEqualTo(21);
+        assertThat(updateLimit(4, 0, 1)).isEqualTo(1);
+        assertThat(updateLimit(24, 0, 2)).isEqualTo(1);
+        assertThat(updateLimit(14, 0, 4)).isEqualTo(1);
+        assertThat(updateLimit(24, 0, 7)).isEqualTo(11);
     }
 
     @Test
@@ -45,14 +45,14 @@ class PoolLimitPolicyTest {
         policy.addReservation("first", 4 * GIB, 0);
         policy.addReservation("first", 4 * GIB, 0);
         policy.addReservation("second", 2 * GIB, 0);
-        assertThat(updateLimit(30, 0, 0)).isEqualTo(15);
+        assertThat(updateLimit(24, 0, 0)).isEqualTo(15);
 
         policy.removeReservation("second");
-        updateLimit(30, 0, 1);
-        assertThat(updateLimit(30, 0, 29)).isEqualTo(17);
+        updateLimit(24, 0, 1);
+        assertThat(updateLimit(24, 0, 29)).isEqualTo(17);
 
-        updateLimit(30, 0, 30);
-        assertThat(updateLimit(30, 0, 35)).isEqualTo(21);
+        updateLimit(24, 0, 30);
+        assertThat(updateLimit(24, 0, 35)).isEqualTo(21);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.spongepool.node.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.node.os.MemoryMapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,12 +56,13 @@ class SystemMemoryTest {
     }
 
     @Test
-    void readsSwappedMemory() throws IOException {
+    void readsThrottleThreshold() throws IOException {
         writeFile("proc/self/cgroup", "0::/");
         writeFile("proc/self/mountinfo", "30 1 0:26 / /proc rw - proc proc rw");
-        writeFile("proc/self/status", "Name:\tjava\nVmSwap:\t12345678 kB");
+        writeFile("proc/vmstat", "nr_dirty 7\nnr_dirty_threshold 2000\nnr_dirty_background_threshold 1000");
 
-        assertThat(new SystemMemory(root.resolve("proc")).readSwappedBytes()).isEqualTo(12345678L * 1024);
+        assertThat(new SystemMemory(root.resolve("proc")).readThrottleThresholdBytes())
+                .isEqualTo(1500L * MemoryMapping.PAGE_BYTES);
     }
 
     @Test

@@ -63,6 +63,17 @@ class MappedMetadataLogTest {
     }
 
     @Test
+    void replaysTierOfLocalChunk() throws IOException {
+        LogRecord record = new LogRecord.FileUpdated(
+                1, 2, List.of(new LogRecord.ChunkState(0, 1, 0, new Location.LocalDisk(3, true))), true);
+        try (MappedMetadataLog log = openLog(directory)) {
+            log.append(record);
+        }
+
+        assertThat(readLog(directory)).containsExactly(record);
+    }
+
+    @Test
     void replaysRecordsAcrossRestartsAndCompactions() throws IOException {
         List<LogRecord> expected = new ArrayList<>();
         for (int round = 0; round < 6; round++) {
@@ -192,7 +203,7 @@ class MappedMetadataLogTest {
     @Test
     void placesFullStagingOfSmallestChunksOnFullTmpfs() throws IOException {
         int stagingBytes = 128 << 20;
-        Location remote = new Location.Remote(new NodeInfo("worker:7420", "worker", "/rack"), 1L << 50, true, false);
+        Location remote = new Location.Remote(new NodeInfo("worker:7420", "worker", "/rack"), 1L << 50, true);
         List<LogRecord.ChunkState> members =
                 List.of(new LogRecord.ChunkState(0, 4096, -1, remote), new LogRecord.ChunkState(-1, 4096, -1, remote));
         try (TestMount mount = TestMount.mountTmpfs(directory, 32 << 20);
@@ -257,7 +268,7 @@ class MappedMetadataLogTest {
                             chunk % 900,
                             1 << 20,
                             random.nextInt(),
-                            new Location.Remote(nodes.get(random.nextInt(1000)), (1L << 40) + chunk, true, false)))
+                            new Location.Remote(nodes.get(random.nextInt(1000)), (1L << 40) + chunk, true)))
                     .toList();
             stripes.add(new LogRecord.StripeCommitted(1, firstChunk / 900, members));
         }

@@ -46,11 +46,11 @@ final class SampleRecords {
                     300,
                     1,
                     List.of(
-                            new LogRecord.ChunkState(0, 1, -9, new Location.Remote(FIRST_NODE, 1L << 41, true, false)),
-                            new LogRecord.ChunkState(1, 2, 9, new Location.Remote(SECOND_NODE, 2, false, true)),
-                            new LogRecord.ChunkState(2, 3, 8, new Location.LocalDisk(Long.MAX_VALUE)),
+                            new LogRecord.ChunkState(0, 1, -9, new Location.Remote(FIRST_NODE, 1L << 41, true)),
+                            new LogRecord.ChunkState(1, 2, 9, new Location.Remote(SECOND_NODE, 2, false)),
+                            new LogRecord.ChunkState(2, 3, 8, new Location.LocalDisk(Long.MAX_VALUE, false)),
                             new LogRecord.ChunkState(
-                                    Integer.MIN_VALUE, 3, 0, new Location.Remote(FIRST_NODE, 3, true, true)))),
+                                    Integer.MIN_VALUE, 3, 0, new Location.Remote(FIRST_NODE, 3, true)))),
             new LogRecord.FileDeleted(300, 1),
             new LogRecord.CopyStored(-7, Long.MAX_VALUE, 1 << 20, -1, 1L << 62),
             new LogRecord.CopyFreed(-7, Long.MAX_VALUE),

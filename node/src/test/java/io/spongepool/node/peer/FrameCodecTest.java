@@ -96,7 +96,7 @@ class FrameCodecTest {
                         + "[MISSING, RETRY, BUSY], [ACTIVE, RECLAIMING, DRAINING, DRAINED]]");
     }
 
-    /** The digest is that of the released encoder's output for the same messages. */
+    /** The digest is that of the released encoder's output for the same messages, with no owner-backed memory in their loads. */
     @Test
     void exchangesVersionOneFramesWithVersionOnePeer() {
         Frame[] frames = encodeAllTypes()
@@ -105,7 +105,7 @@ class FrameCodecTest {
                 .toArray(Frame[]::new);
         byte[] stream = encodeStream(frames);
         Unpooled.wrappedBuffer(stream).setShort(6, 1);
-        assertThat(UUID.nameUUIDFromBytes(stream)).hasToString("beb71f79-29bb-3a16-a017-aceea88e4176");
+        assertThat(UUID.nameUUIDFromBytes(stream)).hasToString("fd135523-87ce-352f-bff1-0b4edbe55c64");
 
         List<PeerMessage> actual = new ArrayList<>();
         decodeStream(stream, 13, actual::add);
@@ -116,12 +116,12 @@ class FrameCodecTest {
     @Test
     void rejectsMalformedFrames() {
         assertRejected("truncated", createZeroFrame(FrameType.PROBE, 7, 0, 0));
-        assertRejected("1 trailing bytes", createZeroFrame(FrameType.PUT, 34, 100, 0));
+        assertRejected("1 trailing bytes", createZeroFrame(FrameType.PUT, 42, 100, 0));
         assertRejected("Payload length 1 ", createZeroFrame(FrameType.PROBE, 8, 1, 0));
-        assertRejected("Payload length 4194305", createZeroFrame(FrameType.PUT, 33, (4 << 20) + 1, 0));
+        assertRejected("Payload length 4194305", createZeroFrame(FrameType.PUT, 41, (4 << 20) + 1, 0));
         assertRejected("Body length", createZeroFrame(FrameType.REPORT, Frame.MAX_BODY_BYTES + 1, 0, 0));
-        assertRejected("Uncompressed length", createZeroFrame(FrameType.PUT, 33, 1, 5 << 20));
-        assertRejected("LZ4", createZeroFrame(FrameType.PUT, 33, 50, 1000));
+        assertRejected("Uncompressed length", createZeroFrame(FrameType.PUT, 41, 1, 5 << 20));
+        assertRejected("LZ4", createZeroFrame(FrameType.PUT, 41, 50, 1000));
         assertRejected("Unexpected HELLO", Frame.encodeHello(TestMessages.NODE));
         assertRejected("Unexpected PROBE", Frame.encodeGoodbye(), createZeroFrame(FrameType.PROBE, 8, 0, 0));
         assertRejected("Get offset -1", Frame.encodeMessage(new PeerMessage.Get(1, 2, 3, -1, 5)));

@@ -29,7 +29,7 @@ import java.util.Random;
 /** Sample messages and byte streams. */
 final class TestMessages {
     static final NodeInfo NODE = new NodeInfo("mock-peer", "machine-é", "/rack-1");
-    static final Load LOAD = new Load(-1, 2, 3, 4, 5, 6, 7);
+    static final Load LOAD = new Load(-1, 2, 3, 4, 5, 6, 7, 8);
     private static final List<SessionStatus> SESSIONS = List.of(new SessionStatus(
             new SessionId(1, 2), "任务", 3, 4, 5, new TierBytes(6, 7, 8, 9), new TierBytes(10, 11, 12, 13)));
 
@@ -72,7 +72,6 @@ final class TestMessages {
                 new PeerMessage.HealthReply(
                         1,
                         LOAD,
-                        true,
                         new Reconciliation(2, 3, 4, 5),
                         new HeldChunks(List.of(new HeldChunks.LeaseOwner(6, "owner")), 7)),
                 new PeerMessage.SessionsRequest(1),
@@ -86,7 +85,7 @@ final class TestMessages {
     }
 
     static PeerMessage createPut(Payload payload) {
-        return new PeerMessage.Put(1, 2, 3, PeerMessage.PutTarget.DISK, 4, 5, payload);
+        return new PeerMessage.Put(1, 2, 3, PeerMessage.PutTarget.DISK, 4, 5, 6, payload);
     }
 
     static Payload createPayload(ByteBufAllocator allocator, byte[] content) {

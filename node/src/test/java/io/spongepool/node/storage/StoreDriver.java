@@ -35,11 +35,7 @@ public final class StoreDriver implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     /** A chunk whose bytes derive from {@code seed}. */
-    public record Chunk(long address, int length, long seed) {
-        public int getCapacity() {
-            return ChunkStore.getSlotBytes(length);
-        }
-    }
+    public record Chunk(long address, int length, int capacity, long seed) {}
 
     public final NodeAllocator allocator = new NodeAllocator();
     public final PayloadWorkers workers = new PayloadWorkers();
@@ -71,30 +67,33 @@ public final class StoreDriver implements AutoCloseable {
         return result.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
-    public CompletableFuture<Chunk> startWrite(ChunkStore store, int length, boolean urgent) {
+    public CompletableFuture<Chunk> startWrite(ChunkStore store, int length, long streamId) {
         long seed = nextSeed++;
         Payload data = createPayload(createBytes(length, seed));
-        return this.<Long>startCall(callback -> writePayload(store, data, urgent, callback))
-                .thenApply(address -> new Chunk(address, length, seed));
+        return this.<Long>startCall(callback -> writePayload(store, data, streamId, callback))
+                .thenApply(address -> new Chunk(
+                        address,
+                        length,
+                        store instanceof DiskStore ? DiskStore.getSlotBytes(length) : MemoryStore.getSlotBytes(length),
+                        seed));
     }
 
-    static void writePayload(ChunkStore store, Payload data, boolean urgent, Callback<Long> callback) {
+    static void writePayload(ChunkStore store, Payload data, long streamId, Callback<Long> callback) {
         if (store instanceof DiskStore disk) {
-            disk.write(data, urgent, callback);
+            disk.write(data, streamId, callback);
         } else {
-            ((MemoryStore) store).write(data, ChunkStore.getSlotBytes(data.length()), callback);
+            ((MemoryStore) store).write(data, MemoryStore.getSlotBytes(data.length()), callback);
         }
     }
 
     public Chunk writeChunk(ChunkStore store, int length) {
-        return startWrite(store, length, false).join();
+        return startWrite(store, length, 0).join();
     }
 
     /** Writes {@code count} chunks concurrently. */
     public List<Chunk> writeChunks(ChunkStore store, int count, int length) {
-        List<CompletableFuture<Chunk>> writes = Stream.generate(() -> startWrite(store, length, false))
-                .limit(count)
-                .toList();
+        List<CompletableFuture<Chunk>> writes =
+                Stream.generate(() -> startWrite(store, length, 0)).limit(count).toList();
         return writes.stream().map(CompletableFuture::join).toList();
     }
 
@@ -124,7 +123,7 @@ public final class StoreDriver implements AutoCloseable {
     }
 
     public static void freeChunks(ChunkStore store, List<Chunk> chunks) {
-        chunks.forEach(chunk -> store.free(chunk.address(), chunk.getCapacity()));
+        chunks.forEach(chunk -> store.free(chunk.address(), chunk.capacity()));
     }
 
     /** Writes, reads and frees chunks of every size class at random, and returns those that remain. */
@@ -133,7 +132,7 @@ public final class StoreDriver implements AutoCloseable {
         List<Chunk> chunks = new ArrayList<>();
         for (int round = 0; round < roundCount; round++) {
             List<CompletableFuture<Chunk>> writes = Stream.generate(() ->
-                            startWrite(store, 1 + random.nextInt(1 << random.nextInt(8, 23)), random.nextBoolean()))
+                            startWrite(store, 1 + random.nextInt(1 << random.nextInt(8, 23)), random.nextInt(2)))
                     .limit(8)
                     .toList();
             while (chunks.size() > 64) {

@@ -64,6 +64,8 @@ public final class SimulatedLog implements MetadataLog {
             commitChunks(new FileKey(update.sessionNumber(), update.fileId()), update.chunks(), false);
         } else if (record instanceof LogRecord.StripeCommitted stripe) {
             commitChunks(new FileKey(stripe.sessionNumber(), stripe.fileId()), stripe.members(), true);
+        } else if (record instanceof LogRecord.CopyStored stored) {
+            node.disk.markHeld(stored.address());
         } else if (record instanceof LogRecord.FileDeleted deleted) {
             removeFile(new FileKey(deleted.sessionNumber(), deleted.fileId()));
         } else if (record instanceof LogRecord.SessionClosed closed) {

@@ -34,8 +34,6 @@ public final class SimulatedNetwork {
         sender.traffic.recordMessage(address, message, sender.info.rack().equals(receiver.info.rack()));
         if (message instanceof PeerMessage.Delete delete) {
             delete.sequences().forEach(sequence -> sender.log.onDeleteSent(address, sequence));
-        } else if (message instanceof PeerMessage.Evict) {
-            sender.lastEvictionNanos = queue.getNanos();
         }
         Content content = consumePayload(message);
         if (content != null && message instanceof PeerMessage.Put put) {
@@ -102,6 +100,7 @@ public final class SimulatedNetwork {
                     put.target(),
                     put.leaseMillis(),
                     put.checksum(),
+                    put.streamId(),
                     data);
         }
         PeerMessage.GetReply reply = (PeerMessage.GetReply) message;

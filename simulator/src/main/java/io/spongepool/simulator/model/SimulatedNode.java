@@ -18,8 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's durable state, links and current process, which runs the production {@link NodeCore}. */
 public final class SimulatedNode implements EventLog {
-    /** The sizes of a node's pool and disk, and the disk's rate. */
-    public record Hardware(long poolBytes, long diskBytes, long diskRate) {}
+    /** The sizes of a node's pool, dirty limit and disk, and the disk's rate. */
+    public record Hardware(long poolBytes, long dirtyBytes, long diskBytes, long diskRate) {
+        /** A kernel with default settings throttles writers at this share of the available memory. */
+        public static final double DIRTY_RATIO = 0.15;
+
+        /** A node whose kernel lets the whole pool be dirty. */
+        public Hardware(long poolBytes, long diskBytes, long diskRate) {
+            this(poolBytes, poolBytes, diskBytes, diskRate);
+        }
+    }
 
     private static final boolean TRACE = Boolean.getBoolean("spongepool.trace");
 
@@ -28,7 +36,7 @@ public final class SimulatedNode implements EventLog {
     public final CoreSettings settings;
     public final Hardware hardware;
     public final SimulatedMemory localMemory;
-    public final SimulatedMemory lentMemory;
+
     public final SimulatedDisk disk;
     public final SimulatedLog log;
     final StorageAudit audit = new StorageAudit(this);
@@ -38,10 +46,13 @@ public final class SimulatedNode implements EventLog {
     public final Map<Long, Runnable> tasks = new LinkedHashMap<>();
 
     public SimulatedProcess process;
+    /** The limit that the operator has set last. */
+    public long lendLimitBytes;
+
     public boolean sendingBlocked;
     public boolean receivingBlocked;
     public long extraLatencyNanos;
-    /** When this node last wrote an evicted chunk or asked an owner to move one. */
+    /** When this node last started to evict a chunk. */
     public long lastEvictionNanos = Durations.NEVER;
 
     /** Until when this node's own failure permits errors in its tasks. */
@@ -65,8 +76,8 @@ public final class SimulatedNode implements EventLog {
         this.info = info;
         this.settings = settings;
         this.hardware = hardware;
-        this.localMemory = new SimulatedMemory(this, hardware.poolBytes() + settings.getStagingBytes());
-        this.lentMemory = new SimulatedMemory(this, hardware.poolBytes());
+        this.localMemory = new SimulatedMemory(this, settings.getStagingBytes());
+        this.lendLimitBytes = hardware.poolBytes();
         this.disk = new SimulatedDisk(this, hardware.diskBytes(), new RateQueue(queue, hardware.diskRate()));
         this.log = new SimulatedLog(this);
         this.egress = new RateQueue(queue, settings.getLinkBytesPerSecond());
@@ -85,26 +96,30 @@ public final class SimulatedNode implements EventLog {
                         queue.random.split(),
                         (address, message) -> network.send(this, address, message),
                         localMemory,
-                        lentMemory,
                         disk,
                         log,
                         process,
                         (processId, startTime) -> tasks.containsKey(processId),
                         this));
         core.start();
-        core.getAdminService().setPoolLimit(hardware.poolBytes());
+        core.getAdminService().setPoolLimits(hardware.poolBytes(), hardware.dirtyBytes());
         List.copyOf(tasks.values()).forEach(Runnable::run);
     }
 
     public void kill() {
         process.kill();
-        lentMemory.erase();
     }
 
     /** Runs {@code action} on the current process's executor, unless the process dies first. */
     public void execute(Consumer<NodeCore> action) {
         NodeCore current = requireNonNull(core);
         process.schedule(0, () -> action.accept(current));
+    }
+
+    /** Returns the unwritten bytes that the kernel allows, and that the disk can write within the backing time. */
+    long getMaxUnwrittenBytes() {
+        long backingBytes = Durations.getBytesIn(settings.getBackingTime().toNanos(), hardware.diskRate());
+        return Math.max(8L * settings.getChunkBytes(), Math.min(hardware.dirtyBytes(), backingBytes));
     }
 
     SimulatedNode getPeer(String address) {

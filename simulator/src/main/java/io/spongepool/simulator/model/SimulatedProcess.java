@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process: its executor, which can be paused or killed, and its payload references. */
 public final class SimulatedProcess implements Scheduler, PayloadProcessor {
-    private static final long MAX_WORK_NANOS = 2 * Durations.MILLISECOND;
+    static final long MAX_WORK_NANOS = 2 * Durations.MILLISECOND;
 
     /** Unwinds the task during which the process dies. */
     private static final class CrashSignal extends RuntimeException {

@@ -123,7 +123,7 @@ public abstract class SlotStore implements ChunkStore {
         return slot;
     }
 
-    private void removeSlot(long address) {
+    void removeSlot(long address) {
         usedBytes -= getSlot(address).capacity;
         node.audit.addCopies(getSlot(address).content, -1);
         slots.remove(address);

@@ -57,11 +57,13 @@ final class StorageAudit {
         if (storageChanged && node.faultyUntilNanos < node.queue.getNanos() - 10 * Durations.MILLISECOND) {
             storageChanged = false;
             NodeStatus status = node.getStatus();
-            checkCounter("lent", status.get(Metric.LENT_BYTES), node.lentMemory);
-            checkCounter(
-                    "local",
-                    status.get(Metric.STAGING_BYTES) + status.get(Metric.LOCAL_MEMORY_BYTES),
-                    node.localMemory);
+            checkCounter("staging", status.get(Metric.STAGING_BYTES), node.localMemory);
+            Violation.check(
+                    status.get(Metric.LENT_BYTES) >= node.disk.getLentBytes(),
+                    "Accounting: {0} counts {1} lent bytes but has {2}",
+                    node.info,
+                    status.get(Metric.LENT_BYTES),
+                    node.disk.getLentBytes());
         }
     }
 

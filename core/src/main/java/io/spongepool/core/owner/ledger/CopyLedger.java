@@ -1,7 +1,6 @@
 package io.spongepool.core.owner.ledger;
 
 import io.spongepool.core.common.ByteCounter;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
 import io.spongepool.core.log.Location;
@@ -10,6 +9,7 @@ import io.spongepool.core.owner.peer.DeleteBatcher;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.TierBytes;
 import java.util.ArrayList;
@@ -26,8 +26,8 @@ public final class CopyLedger {
     /** Stripe members whose copy is missing or corrupt. */
     private final Set<Chunk> damagedChunks = new LinkedHashSet<>();
 
-    /** The chunks in the local memory tier, oldest first. */
-    private final Set<Chunk> localMemoryChunks = new LinkedHashSet<>();
+    /** Local chunks that must move: those on tmpfs, and those that their disk has refused. */
+    private final Set<Chunk> misplacedChunks = new LinkedHashSet<>();
 
     private final NodeContext context;
     private final Capacity capacity;
@@ -55,8 +55,8 @@ public final class CopyLedger {
         return damagedChunks;
     }
 
-    public Set<Chunk> getLocalMemoryChunks() {
-        return localMemoryChunks;
+    public Set<Chunk> getMisplacedChunks() {
+        return misplacedChunks;
     }
 
     public TierBytes getPlacedBytes() {
@@ -107,10 +107,12 @@ public final class CopyLedger {
         }
     }
 
-    /** Changes the tier of a copy that stays: from staging to local memory, or after its holder evicted it to disk. */
+    /** Changes the tier of a copy that stays at its address, as after an eviction. */
     public void commitInPlace(Chunk chunk, Location destination) {
+        Location source = chunk.getLocation();
         reserveCopy(chunk, destination);
-        unreserveCopy(chunk, switchLocation(chunk, destination));
+        chunk.update(chunk.getLength(), destination);
+        unreserveCopy(chunk, source);
         context.appendRecord(chunk.getFile().toRecord(List.of(chunk)));
     }
 
@@ -119,7 +121,13 @@ public final class CopyLedger {
         if (chunk.getLocation() instanceof Location.Remote remote) {
             holders.getOrCreate(remote.holder()).getLease().addCopy(remote.sequence(), chunk);
         } else if (chunk.getLocation() instanceof Location.LocalMemory) {
-            localMemoryChunks.add(chunk);
+            misplacedChunks.add(chunk);
+        } else if (chunk.getLocation() instanceof Location.LocalDisk slot && slot.cached()) {
+            capacity.getLocalMemory()
+                    .addSlot(
+                            slot.address(),
+                            chunk.getSlotBytes(),
+                            () -> commitInPlace(chunk, new Location.LocalDisk(slot.address(), false)));
         }
     }
 
@@ -153,6 +161,14 @@ public final class CopyLedger {
         }
     }
 
+    /** Schedules a move of {@code chunk} if it is in one of the local slots that their disk has refused. */
+    public void onWriteBackFailure(Chunk chunk, Set<Long> addresses) {
+        if (chunk.getLocation() instanceof Location.LocalDisk slot && addresses.contains(slot.address())) {
+            misplacedChunks.add(chunk);
+            progress.request();
+        }
+    }
+
     public void markCorrupt(Chunk chunk, Location location) {
         if (!chunk.isDamaged()) {
             context.metrics.increment(Metric.CORRUPT_CHUNKS_TOTAL);
@@ -182,21 +198,21 @@ public final class CopyLedger {
         }
         if (chunk.getLocation() instanceof Location.Remote remote) {
             holders.getOrCreate(remote.holder()).getLease().removeCopy(remote.sequence());
-        } else if (chunk.getLocation() instanceof Location.LocalMemory) {
-            localMemoryChunks.remove(chunk);
+        } else if (chunk.getLocation() instanceof Location.LocalDisk slot) {
+            capacity.getLocalMemory().removeSlot(slot.address());
         }
+        misplacedChunks.remove(chunk);
     }
 
     private void chargeCopy(Chunk chunk, Location location, long sign) {
         Session session = chunk.getFile().getSession();
         if (location instanceof Location.Staged slot) {
             chargeStaging(session, sign * slot.capacity());
-        } else if (location instanceof Location.LocalMemory slot) {
-            capacity.localMemory.add(sign * slot.capacity());
-            session.chargeMemory(sign * slot.capacity());
+        } else if (location instanceof Location.LocalDisk slot && slot.cached()) {
+            capacity.getLocalMemory().chargeBytes(sign * chunk.getSlotBytes());
+            session.chargeMemory(sign * chunk.getSlotBytes());
         } else if (location instanceof Location.Remote remote && remote.inMemory()) {
             session.chargeMemory(sign * chunk.getSlotBytes());
-            capacity.backing.add(remote.ownerBacked() ? sign * chunk.getSlotBytes() : 0);
         }
     }
 }

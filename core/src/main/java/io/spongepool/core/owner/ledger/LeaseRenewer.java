@@ -59,7 +59,7 @@ public final class LeaseRenewer {
     private void renewLease(RemoteHolder holder, long start) {
         // A copy at or above the oldest unresolved put may be about to be committed, so it is not compared.
         long horizon = holder.getLease().getResolvedSequenceLimit(identity.peekSequence());
-        long digest = SequenceDigest.compute(holder.getLease().getCopies(), start, horizon, Chunk::isOwnerBacked);
+        long digest = SequenceDigest.compute(holder.getLease().getCopies(), start, horizon, Chunk::isInRemoteMemory);
 
         holders.sendRequest(
                 holder,
@@ -89,12 +89,12 @@ public final class LeaseRenewer {
 
     private void reconcileInventory(RemoteHolder holder, long start, PeerMessage.Inventory inventory) {
         Set<Long> heldSequences = new HashSet<>(inventory.sequences());
-        Set<Long> ownerBackedSequences = new HashSet<>(inventory.ownerBackedSequences());
+        Set<Long> memorySequences = new HashSet<>(inventory.memorySequences());
         new TreeMap<>(holder.getLease().getCopies().subMap(start, inventory.end())).forEach((sequence, chunk) -> {
             if (!heldSequences.contains(sequence)) {
                 ledger.markDamaged(chunk, chunk.getLocation());
-            } else if (chunk.isOwnerBacked() && !chunk.isDamaged() && !ownerBackedSequences.contains(sequence)) {
-                ledger.commitInPlace(chunk, new Location.Remote(holder.getNode(), sequence, false, false));
+            } else if (chunk.isInRemoteMemory() != memorySequences.contains(sequence)) {
+                ledger.commitInPlace(chunk, new Location.Remote(holder.getNode(), sequence, !chunk.isInRemoteMemory()));
             }
         });
         for (long sequence : inventory.sequences()) {

@@ -13,10 +13,6 @@ public final class PutWindow {
         return memoryBytes.get();
     }
 
-    public long getDiskBytes() {
-        return diskBytes.get();
-    }
-
     long getTotalBytes() {
         return memoryBytes.get() + diskBytes.get();
     }

@@ -72,12 +72,13 @@ public final class RemoteHolder {
         return putWindow.isOpen(bytes, load.windowBytes(), nowNanos);
     }
 
-    public long getReportedMemoryBytes(boolean ownerCanBack) {
-        return Math.max(load.lenderBackedFreeBytes(), ownerCanBack ? load.ownerBackedFreeBytes() : 0);
+    /** Returns the bytes that the holder can put in memory without waiting for its disks, after the open puts. */
+    public long getBurstBytes() {
+        return load.burstBytes() - putWindow.getTotalBytes();
     }
 
-    public long getFreeMemoryBytes(boolean ownerCanBack) {
-        return getReportedMemoryBytes(ownerCanBack) - putWindow.getMemoryBytes();
+    public long getFreeMemoryBytes() {
+        return load.memoryFreeBytes() - putWindow.getMemoryBytes();
     }
 
     /** Returns whether this holder has both more memory in use than {@code other} and a clearly larger part of it. */
@@ -87,7 +88,7 @@ public final class RemoteHolder {
     }
 
     private long getUsedMemoryBytes() {
-        return load.lendLimitBytes() - getFreeMemoryBytes(true);
+        return load.lendLimitBytes() - getFreeMemoryBytes();
     }
 
     private double getFillRatio() {
@@ -95,7 +96,7 @@ public final class RemoteHolder {
     }
 
     public long getFreeDiskBytes() {
-        return load.diskFreeBytes() - putWindow.getDiskBytes();
+        return load.diskFreeBytes() - putWindow.getTotalBytes();
     }
 
     public boolean isDiskBusy() {

@@ -1,11 +1,10 @@
 package io.spongepool.core.owner.peer;
 
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.membership.Membership;
-import io.spongepool.core.message.Load;
 import io.spongepool.core.message.Member;
+import io.spongepool.core.pool.Capacity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -81,10 +80,7 @@ public final class WorkingSet {
             Map<String, Long> freeBytesByMachine = new HashMap<>();
             for (RemoteHolder member : members) {
                 if (getOffer(member) != Offer.NOTHING) {
-                    freeBytesByMachine.merge(
-                            member.getNode().machineId(),
-                            Math.max(member.getFreeMemoryBytes(true), member.getFreeDiskBytes()),
-                            Math::max);
+                    freeBytesByMachine.merge(member.getNode().machineId(), member.getFreeDiskBytes(), Math::max);
                 }
             }
             List<Long> freeBytes = freeBytesByMachine.values().stream().sorted().toList();
@@ -113,10 +109,10 @@ public final class WorkingSet {
         }
         membership.refreshSample();
         for (RemoteHolder holder : members) {
-            long intervalNanos = getOffer(holder) == Offer.MEMORY
-                            && holder.getLoad().lenderBackedFreeBytes() >= context.settings.getChunkBytes()
-                    ? IDLE_PROBE_INTERVAL_NANOS
-                    : FULL_PROBE_INTERVAL_NANOS;
+            long intervalNanos =
+                    getOffer(holder) == Offer.MEMORY && holder.getBurstBytes() >= context.settings.getChunkBytes()
+                            ? IDLE_PROBE_INTERVAL_NANOS
+                            : FULL_PROBE_INTERVAL_NANOS;
             if (holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) >= intervalNanos) {
                 holders.probeHolder(holder, intervalNanos);
             }
@@ -137,10 +133,10 @@ public final class WorkingSet {
             }
             RemoteHolder holder = holders.getOrCreate(member.node());
             if (holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) > maxHintAgeNanos) {
-                holder.setLoad(withoutWindow(member.load()));
+                // Only a holder's own reply opens the window beyond one chunk.
+                holder.setLoad(member.load().withoutWindow());
             }
-            boolean nearlyFull =
-                    holder.getFreeMemoryBytes(false) < AMPLE_CHUNK_COUNT * context.settings.getChunkBytes();
+            boolean nearlyFull = holder.getFreeMemoryBytes() < AMPLE_CHUNK_COUNT * context.settings.getChunkBytes();
             boolean limited = members.size() >= context.settings.getWorkingSetSize() && isActive() && nearlyFull;
             if (!holder.isInWorkingSet()
                     && (!limited || replacementCount < MAX_REPLACEMENTS_PER_SAMPLE)
@@ -233,10 +229,10 @@ public final class WorkingSet {
         for (int index = 0; index < members.size(); index++) {
             RemoteHolder member = members.get(index);
             long shareBytes = member.getLoad().lendLimitBytes() / HOLDER_SHARE_DIVISOR;
-            long freeBytes = member.getFreeMemoryBytes(true);
+            long freeBytes = member.getFreeMemoryBytes();
             if (freeBytes < minFreeBytes
                     && (long) member.getLease().getCopies().size() * context.settings.getChunkBytes() >= shareBytes
-                    && candidate.getFreeMemoryBytes(true) - freeBytes > shareBytes
+                    && candidate.getFreeMemoryBytes() - freeBytes > shareBytes
                     && canReplace(member, candidate)) {
                 fullestIndex = index;
                 minFreeBytes = freeBytes;
@@ -272,24 +268,13 @@ public final class WorkingSet {
         if (holder.isUnreachable() || holder.getHealth().isSilent()) {
             return Offer.NOTHING;
         }
-        if (holder.getFreeMemoryBytes(capacity.getBackingFreeBytes() >= chunkBytes) >= chunkBytes) {
+        if (holder.getFreeMemoryBytes() >= chunkBytes
+                && (holder.getBurstBytes() >= chunkBytes || !holder.isDiskBusy())) {
             return Offer.MEMORY;
         }
         if (holder.getFreeDiskBytes() < chunkBytes) {
             return Offer.NOTHING;
         }
         return holder.isDiskBusy() ? Offer.BUSY_DISK : Offer.DISK;
-    }
-
-    /** Only a holder's own reply opens the window beyond one chunk. */
-    private static Load withoutWindow(Load load) {
-        return new Load(
-                load.incarnation(),
-                load.lendLimitBytes(),
-                load.lenderBackedFreeBytes(),
-                load.ownerBackedFreeBytes(),
-                load.diskFreeBytes(),
-                load.diskQueueMillis(),
-                0);
     }
 }

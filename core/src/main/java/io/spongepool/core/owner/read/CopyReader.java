@@ -129,6 +129,11 @@ public final class CopyReader {
             context.environment
                     .localMemory()
                     .read(slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
+        } else if (location instanceof Location.LocalDisk slot && slot.cached()) {
+            context.environment
+                    .disk()
+                    .readCached(
+                            slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
         } else if (location instanceof Location.LocalDisk slot) {
             readDiskCopy(range, slot, tryCancel, Callback.of(callback::onSuccess, onDamage));
         } else if (location instanceof Location.Remote remote) {

@@ -4,7 +4,7 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
-import io.spongepool.core.port.ChunkStore;
+import io.spongepool.core.port.DiskStore;
 import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,8 +113,8 @@ public final class Chunk {
         return location.tier() == Tier.LOCAL_MEMORY;
     }
 
-    public boolean isOwnerBacked() {
-        return location instanceof Location.Remote remote && remote.ownerBacked();
+    public boolean isInRemoteMemory() {
+        return location.tier() == Tier.REMOTE_MEMORY;
     }
 
     public Location.Staged getStagingSlot() {
@@ -122,7 +122,7 @@ public final class Chunk {
     }
 
     public int getSlotBytes() {
-        return ChunkStore.getSlotBytes(length);
+        return DiskStore.getSlotBytes(length);
     }
 
     public long getEndOffset() {

@@ -9,10 +9,11 @@ import java.util.List;
 /** The state of copying one chunk to a new location. {@link Mover} drives it. */
 public final class Move {
     public enum Purpose {
-        /** Copies a staged chunk to a smaller slot in local memory. */
-        COMPACTION,
-        /** Writes a staged chunk to the local disks, without parity. */
-        LOCAL_PLACEMENT,
+
+        /** Writes a staged chunk to the local disk store, without parity. */
+        LOCAL_MEMORY_PLACEMENT,
+        /** The same, without keeping it in memory. */
+        LOCAL_DISK_PLACEMENT,
         STRIPE_PLACEMENT,
         EVICTION,
         REPAIR

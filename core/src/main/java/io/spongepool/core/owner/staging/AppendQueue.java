@@ -3,7 +3,6 @@ package io.spongepool.core.owner.staging;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.core.api.Failure;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
@@ -29,7 +28,7 @@ public final class AppendQueue {
     private static final long ALLOCATION_TIMEOUT_NANOS = 10 * Durations.SECOND;
 
     private final NodeContext context;
-    private final Capacity capacity;
+
     private final CopyLedger ledger;
     private final StagingFlusher flusher;
     private final TotalQuota quota;
@@ -43,14 +42,10 @@ public final class AppendQueue {
     private long firstAllocationFailureNanos = Durations.NEVER;
 
     public AppendQueue(
-            NodeContext context,
-            Capacity capacity,
-            CopyLedger ledger,
-            StagingFlusher flusher,
-            TotalQuota quota,
-            Trigger progress) {
+            NodeContext context, CopyLedger ledger, StagingFlusher flusher, TotalQuota quota, Trigger progress) {
+
         this.context = context;
-        this.capacity = capacity;
+
         this.ledger = ledger;
         this.flusher = flusher;
         this.quota = quota;
@@ -65,11 +60,6 @@ public final class AppendQueue {
     /** Returns whether an append waits for staging space. */
     public boolean isBlocked() {
         return !blockedSessions.isEmpty();
-    }
-
-    /** Returns whether tmpfs, and not the staging limit, has recently refused a slot. */
-    public boolean isAllocationFailing() {
-        return context.getNanos() - lastAllocationFailureNanos < NodeContext.TICK_NANOS;
     }
 
     public void admitAppends() {
@@ -234,7 +224,7 @@ public final class AppendQueue {
             firstAllocationFailureNanos = now;
         }
         lastAllocationFailureNanos = now;
-        capacity.recordMemoryFailure();
+
         context.schedule(ALLOCATION_RETRY_NANOS, progress::request);
         if (now - firstAllocationFailureNanos < ALLOCATION_TIMEOUT_NANOS) {
             getQueue(append).addFirst(append);

@@ -6,10 +6,10 @@ import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
-import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.WorkingSet;
-import io.spongepool.core.owner.placement.TierPolicy;
+import io.spongepool.core.owner.placement.PlacementPlanner;
+import io.spongepool.core.owner.placement.PlacementState;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.owner.session.OwnedFile;
@@ -33,7 +33,7 @@ public final class StagingFlusher {
     private final CopyLedger ledger;
     private final WorkingSet workingSet;
     private final Mover mover;
-    private final TierPolicy policy;
+    private final PlacementState placement;
     private final Trigger progress;
     private final Set<Session> flushableSessions = new LinkedHashSet<>();
 
@@ -50,13 +50,13 @@ public final class StagingFlusher {
             CopyLedger ledger,
             WorkingSet workingSet,
             Mover mover,
-            TierPolicy policy,
+            PlacementState placement,
             Trigger progress) {
         this.context = context;
         this.ledger = ledger;
         this.workingSet = workingSet;
         this.mover = mover;
-        this.policy = policy;
+        this.placement = placement;
         this.progress = progress;
         CoreSettings settings = context.settings;
         this.flushChunkCount = (int) Math.max(
@@ -70,10 +70,7 @@ public final class StagingFlusher {
 
     /** Takes note of new staged bytes in {@code file}. */
     public void onStaged(OwnedFile file) {
-        while (!file.getReadyChunks().isEmpty()
-                && policy.fitsLocalMemory(file.getReadyChunks().element())) {
-            placeInLocalMemory(file.getReadyChunks().remove());
-        }
+
         if (file.getChunks().size() > 2 * context.settings.getStripeWidth()) {
             // Opens the connections while local memory fills.
             workingSet.markActive();
@@ -110,11 +107,11 @@ public final class StagingFlusher {
         Queue<Session> sessions = new ArrayDeque<>(flushableSessions);
         while (!sessions.isEmpty()) {
             Session session = sessions.remove();
-            TierPolicy.Action action =
+            PlacementPlanner.Action action =
                     placeNext(session.getFlushableFiles().iterator().next());
-            waiting |= action == TierPolicy.Action.WAIT;
-            if (action != TierPolicy.Action.WAIT
-                    && action != TierPolicy.Action.NO_SPACE
+            waiting |= action == PlacementPlanner.Action.WAIT;
+            if (action != PlacementPlanner.Action.WAIT
+                    && action != PlacementPlanner.Action.NO_SPACE
                     && flushableSessions.remove(session)) {
                 flushableSessions.add(session);
                 sessions.add(session);
@@ -169,17 +166,16 @@ public final class StagingFlusher {
         }
     }
 
-    private TierPolicy.Action placeNext(OwnedFile file) {
+    private PlacementPlanner.Action placeNext(OwnedFile file) {
         int slotBytes = 0;
         Iterator<Chunk> chunks = file.getReadyChunks().iterator();
         for (int count = 0; count < context.settings.getStripeWidth() && chunks.hasNext(); count++) {
             slotBytes = Math.max(slotBytes, chunks.next().getSlotBytes());
         }
-        TierPolicy.Decision decision =
-                policy.decidePlacement(file.getReadyChunks().element(), slotBytes);
+        PlacementState.Decision decision =
+                placement.decidePlacement(file.getReadyChunks().element(), slotBytes);
         switch (decision.action()) {
-            case LOCAL_MEMORY -> placeInLocalMemory(file.getReadyChunks().remove());
-            case LOCAL_DISK -> copyLocally(file.getReadyChunks().remove(), Move.Purpose.LOCAL_PLACEMENT);
+            case LOCAL -> placeLocally(file.getReadyChunks().remove(), decision.inMemory());
             case STRIPE -> placeStripe(file, decision.width());
             case NO_SPACE, WAIT -> {
                 unplaceableSlotBytes = slotBytes;
@@ -191,20 +187,11 @@ public final class StagingFlusher {
         return decision.action();
     }
 
-    private void placeInLocalMemory(Chunk chunk) {
-        if (chunk.getStagingSlot().capacity() == chunk.getSlotBytes()) {
-            ledger.commitInPlace(
-                    chunk, new Location.LocalMemory(chunk.getStagingSlot().address(), chunk.getSlotBytes()));
-        } else {
-            copyLocally(chunk, Move.Purpose.COMPACTION);
-        }
-    }
-
-    private void copyLocally(Chunk chunk, Move.Purpose purpose) {
-        int diskBytes = purpose == Move.Purpose.LOCAL_PLACEMENT ? chunk.getSlotBytes() : 0;
-        policy.getLocalPlacementBytes().add(diskBytes);
-        Callback<Move> completion = trackPlacement(
-                List.of(chunk), () -> policy.getLocalPlacementBytes().subtract(diskBytes));
+    private void placeLocally(Chunk chunk, boolean inMemory) {
+        Move.Purpose purpose = inMemory ? Move.Purpose.LOCAL_MEMORY_PLACEMENT : Move.Purpose.LOCAL_DISK_PLACEMENT;
+        placement.addLocalPlacementBytes(chunk.getSlotBytes());
+        Callback<Move> completion =
+                trackPlacement(List.of(chunk), () -> placement.addLocalPlacementBytes(-chunk.getSlotBytes()));
         context.environment
                 .localMemory()
                 .read(
@@ -222,12 +209,12 @@ public final class StagingFlusher {
             chunks.add(file.getReadyChunks().remove());
         }
         long bytes = totalLength;
-        policy.getWindow().onStart(bytes);
+        placement.getWindow().onStart(bytes);
         Callback<Stripe> completion =
-                trackPlacement(chunks, () -> policy.getWindow().onFinish(bytes));
+                trackPlacement(chunks, () -> placement.getWindow().onFinish(bytes));
         new StripePlacement(context, mover, chunks, Callback.of(completion::onSuccess, failure -> {
                     if (!file.isDeleted()) {
-                        policy.recordStripeAbort();
+                        placement.recordStripeAbort();
                     }
                     completion.onFailure(failure);
                 }))

@@ -9,7 +9,6 @@ import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
-import io.spongepool.core.port.ChunkStore;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayList;
@@ -66,7 +65,7 @@ final class StagingWrite {
         int slotBytes = chooseSlotBytes();
         while (remaining > 0) {
             int length = Math.min(remaining, slotBytes);
-            Piece piece = new Piece(length, closesTail ? ChunkStore.getSlotBytes(length) : slotBytes);
+            Piece piece = new Piece(length, closesTail ? MemoryStore.getSlotBytes(length) : slotBytes);
             pieces.add(piece);
             requiredBytes += piece.capacity;
             remaining -= length;
@@ -150,7 +149,7 @@ final class StagingWrite {
         bytes = Math.min(bytes, SLOT_GROWTH_FACTOR * append.getEndOffset());
         // Bounds the chunk count of one log record.
         bytes = Math.max(bytes, append.data().length() / 256);
-        return ChunkStore.getSlotBytes((int) Math.min(settings.getChunkBytes(), bytes));
+        return MemoryStore.getSlotBytes((int) Math.min(settings.getChunkBytes(), bytes));
     }
 
     void commit() {

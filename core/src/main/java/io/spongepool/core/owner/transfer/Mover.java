@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
@@ -25,6 +24,8 @@ import io.spongepool.core.owner.placement.Destination;
 import io.spongepool.core.owner.placement.DestinationSelector;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Move;
+import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.WriteQueue;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -160,62 +161,39 @@ public final class Mover {
         move.startAttempt();
         if (destination instanceof Destination.Remote remote) {
             putToHolder(move, remote.holder(), remote.target());
-        } else if (destination == Destination.Local.DISK) {
-            writeToDisk(move);
         } else {
-            writeToMemory(move);
+            writeLocally(move, destination == Destination.Local.MEMORY);
         }
     }
 
-    private void writeToMemory(Move move) {
-        int slotBytes = move.getChunk().getSlotBytes();
-        Location reservation = new Location.LocalMemory(0, slotBytes);
-        ledger.reserveCopy(move.getChunk(), reservation);
-        context.environment
-                .localMemory()
-                .write(
+    private void writeLocally(Move move, boolean inMemory) {
+        Chunk chunk = move.getChunk();
+        Location reservation = new Location.LocalDisk(0, inMemory);
+        ledger.reserveCopy(chunk, reservation);
+        capacity.getWriteQueue()
+                .submitWrite(
+                        WriteQueue.Kind.of(true, inMemory),
                         move.getData().share(),
-                        slotBytes,
-                        Callback.of(
-                                address -> onStored(move, new Location.LocalMemory(address, slotBytes)), failure -> {
-                                    ledger.unreserveCopy(move.getChunk(), reservation);
-                                    capacity.recordMemoryFailure();
-                                    onAttemptFailed(move);
-                                }));
-    }
-
-    private void writeToDisk(Move move) {
-        int slotBytes = move.getChunk().getSlotBytes();
-        selector.getDiskQueueBytes().add(slotBytes);
-        context.environment
-                .disk()
-                .write(
-                        move.getData().share(),
-                        move.getPurpose() == Move.Purpose.EVICTION,
-                        Callback.of(
-                                address -> {
-                                    selector.getDiskQueueBytes().subtract(slotBytes);
-                                    onStored(move, new Location.LocalDisk(address));
-                                },
-                                failure -> {
-                                    selector.getDiskQueueBytes().subtract(slotBytes);
-                                    capacity.recordDiskFailure();
-                                    onAttemptFailed(move);
-                                }));
+                        StreamIds.getLocalStreamId(chunk, context.settings),
+                        Callback.of(address -> onStored(move, new Location.LocalDisk(address, inMemory)), failure -> {
+                            ledger.unreserveCopy(chunk, reservation);
+                            capacity.recordDiskFailure();
+                            onAttemptFailed(move);
+                        }));
     }
 
     private void putToHolder(Move move, RemoteHolder holder, PutTarget target) {
         Chunk chunk = move.getChunk();
         // Each attempt has its own number, so that a late delete never hits a chunk that moved away and back.
         long sequence = identity.allocateSequence();
-        Location.Remote reservation = new Location.Remote(
-                holder.getNode(), sequence, target != PutTarget.DISK, target == PutTarget.MEMORY_OWNER_BACKED);
+        Location.Remote reservation = new Location.Remote(holder.getNode(), sequence, target != PutTarget.DISK);
 
         ledger.reserveCopy(chunk, reservation);
         holder.getPutWindow().addBytes(reservation.inMemory(), chunk.getSlotBytes());
         holder.getLease().startPut(sequence);
         move.getDestinationMachines().add(holder.getNode().machineId());
         long startNanos = context.getNanos();
+        boolean immediate = reservation.inMemory() && holder.getBurstBytes() >= 0;
         holders.sendRequest(
                 holder,
                 id -> new PeerMessage.Put(
@@ -225,12 +203,13 @@ public final class Mover {
                         target,
                         LeaseRenewer.getLeaseMillis(context.settings),
                         chunk.getChecksum(),
+                        StreamIds.getRemoteStreamId(chunk, context.settings),
                         move.getData().share()),
                 RequestTable.DATA_TIMEOUT_NANOS,
                 reply -> {
                     holder.getPutWindow().addBytes(reservation.inMemory(), -chunk.getSlotBytes());
                     ledger.unreserveCopy(chunk, reservation);
-                    if (reply != null && reservation.inMemory()) {
+                    if (reply != null && immediate) {
                         holders.recordLatency(context.getNanos() - startNanos);
                     }
                     onPutResult(
@@ -251,11 +230,7 @@ public final class Mover {
     private void onPutResult(Move move, RemoteHolder holder, long sequence, @Nullable PutResult result) {
         boolean rejected = result == PutResult.BUSY || result == PutResult.FULL;
         if (result != null && !rejected && !isMachineOccupied(move.getChunk(), holder)) {
-            Location location = new Location.Remote(
-                    holder.getNode(),
-                    sequence,
-                    result != PutResult.STORED_ON_DISK,
-                    result == PutResult.STORED_OWNER_BACKED);
+            Location location = new Location.Remote(holder.getNode(), sequence, result != PutResult.STORED_ON_DISK);
             ledger.reserveCopy(move.getChunk(), location);
             context.metrics.increment(Metric.REMOTE_PLACEMENTS_TOTAL);
             onStored(move, location);

@@ -1,9 +1,9 @@
 package io.spongepool.core.owner.transfer;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteCounter;
-import io.spongepool.core.common.Capacity;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
 import io.spongepool.core.owner.ledger.CopyLedger;
@@ -22,10 +22,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Moves placed chunks: off a holder that reclaims or drains, out of a shrinking local pool, and for repair. */
+/** Moves placed chunks: off a holder that asks for it, out of unsafe local slots, and for repair. */
 public final class Relocator {
     private final NodeContext context;
-    private final Capacity capacity;
+
     private final CopyLedger ledger;
     private final DestinationSelector selector;
     private final CapacitySweep sweep;
@@ -33,17 +33,13 @@ public final class Relocator {
     private final Mover mover;
     private final Trigger progress;
 
-    /** Go first, because only this node's disks are reserved for them. */
-    private final Set<Chunk> ownerBackedEvictions = new LinkedHashSet<>();
-
-    private final Set<Chunk> otherEvictions = new LinkedHashSet<>();
+    private final Set<Chunk> requestedEvictions = new LinkedHashSet<>();
     private final Set<Chunk> movingChunks = new HashSet<>();
     private final ByteCounter evictionBytes = new ByteCounter("eviction buffers");
     private final ByteCounter localEvictionBytes = new ByteCounter("local evictions");
 
     public Relocator(
             NodeContext context,
-            Capacity capacity,
             CopyLedger ledger,
             DestinationSelector selector,
             CapacitySweep sweep,
@@ -51,7 +47,7 @@ public final class Relocator {
             Mover mover,
             Trigger progress) {
         this.context = context;
-        this.capacity = capacity;
+
         this.ledger = ledger;
         this.selector = selector;
         this.sweep = sweep;
@@ -69,23 +65,16 @@ public final class Relocator {
         for (long sequence : sequences) {
             Chunk chunk = holder.getLease().getCopies().get(sequence);
             if (chunk != null && !movingChunks.contains(chunk)) {
-                (chunk.isOwnerBacked() ? ownerBackedEvictions : otherEvictions).add(chunk);
+                requestedEvictions.add(chunk);
             }
         }
         progress.request();
     }
 
-    /** Starts queued evictions. With {@code tmpfsFull}, local memory yields its slots to staging. */
-    public void startEvictions(boolean tmpfsFull) {
-        startRemoteEvictions(ownerBackedEvictions);
-        startRemoteEvictions(otherEvictions);
-        long excessBytes = Math.min(
-                getBufferLimitBytes(), capacity.localMemory.get() - (tmpfsFull ? 0 : capacity.getPoolLimitBytes()));
-        if (excessBytes <= 0) {
-            return;
-        }
-        for (Chunk chunk : ledger.getLocalMemoryChunks()) {
-            if (localEvictionBytes.get() >= excessBytes
+    public void startEvictions() {
+        startRequestedEvictions();
+        for (Chunk chunk : ledger.getMisplacedChunks()) {
+            if (localEvictionBytes.get() >= getBufferLimitBytes()
                     || (!movingChunks.contains(chunk)
                             && !relocateChunk(chunk, Move.Purpose.EVICTION, localEvictionBytes))) {
                 break;
@@ -122,8 +111,7 @@ public final class Relocator {
         };
         Callback<Move> completion = Callback.of(
                 move -> {
-                    ownerBackedEvictions.remove(chunk);
-                    otherEvictions.remove(chunk);
+                    requestedEvictions.remove(chunk);
                     if (purpose == Move.Purpose.REPAIR) {
                         context.metrics.increment(Metric.REPAIRED_CHUNKS_TOTAL);
                     } else {
@@ -131,16 +119,22 @@ public final class Relocator {
                     }
                     finish.run();
                 },
-                failure -> finish.run());
+                failure -> {
+                    // An unreadable chunk would otherwise be tried forever.
+                    if (failure.kind() != Failure.Kind.NO_SPACE) {
+                        ledger.getMisplacedChunks().remove(chunk);
+                    }
+                    finish.run();
+                });
         source.accept(Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
         return true;
     }
 
     /** A chunk that cannot move now is dropped from the queue, since its holder asks again. */
-    private void startRemoteEvictions(Set<Chunk> queue) {
-        while (!queue.isEmpty() && evictionBytes.get() < getBufferLimitBytes()) {
-            Chunk chunk = queue.iterator().next();
-            queue.remove(chunk);
+    private void startRequestedEvictions() {
+        while (!requestedEvictions.isEmpty() && evictionBytes.get() < getBufferLimitBytes()) {
+            Chunk chunk = requestedEvictions.iterator().next();
+            requestedEvictions.remove(chunk);
             relocateChunk(chunk, Move.Purpose.EVICTION, evictionBytes);
         }
     }

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 /** The space, write rate and contention of one file system, which several directories may share. Thread-safe. */
 final class DiskDevice {
     private static final int SECTOR_BYTES = 512;
+    private static final long UNLIMITED_BYTES = 1L << 50;
     private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
     // Field indexes in the kernel's Documentation/block/stat.rst.
@@ -32,22 +33,45 @@ final class DiskDevice {
     private final Set<DiskDirectory> directories = ConcurrentHashMap.newKeySet();
     private final ContentionDetector contentionDetector = new ContentionDetector();
     private final long reserveBytes;
+    private final int maxUsagePercent;
     private final Path statisticsFile;
+    private final Path dirtyLimitFile;
+    private volatile long lendableCapacityBytes;
+    private volatile long maxUnwrittenBytes = UNLIMITED_BYTES;
+    private long lastWrittenBytes = Long.MAX_VALUE;
+    private long lastOwnWrittenBytes;
     private volatile long capacityBytes;
     private volatile boolean contended;
 
     /** {@code deviceNumber} is the {@code st_dev} of the file system. */
-    DiskDevice(long deviceNumber, long reserveBytes) {
+    DiskDevice(long deviceNumber, long reserveBytes, int maxUsagePercent) {
+        this.maxUsagePercent = maxUsagePercent;
         this.reserveBytes = reserveBytes;
         long major = (deviceNumber >>> 8) & 0xfff;
         long minor = (deviceNumber & 0xff) | ((deviceNumber >>> 12) & 0xfff00);
         Path device = Path.of("/sys/dev/block", major + ":" + minor);
         // Jobs on other partitions compete for the same disk.
-        statisticsFile = device.resolve(Files.exists(device.resolve("partition")) ? "../stat" : "stat");
+        Path disk = Files.exists(device.resolve("partition")) ? device.resolve("..") : device;
+        statisticsFile = disk.resolve("stat");
+        dirtyLimitFile = disk.resolve("bdi/max_bytes");
     }
 
     long getAvailableBytes() {
         return Math.max(0, capacityBytes - slotBytes.get());
+    }
+
+    long getLendableBytes() {
+        return Math.max(0, lendableCapacityBytes - slotBytes.get());
+    }
+
+    /** Returns the dirty bytes above which the kernel throttles writes to this device. */
+    long getMaxUnwrittenBytes() {
+        return maxUnwrittenBytes;
+    }
+
+    void recordReadStart(long bytes) {
+        writeRate.recordRead(bytes);
+        recordTransferStart(bytes);
     }
 
     boolean isContended() {
@@ -68,14 +92,22 @@ final class DiskDevice {
         // Files grow and shrink during the call, and the smaller sum never overstates the capacity.
         long occupiedBytes = sumOccupiedBytes();
         long usableBytes = fileStore.getUsableSpace();
-        capacityBytes = usableBytes + Math.min(occupiedBytes, sumOccupiedBytes()) - reserveBytes;
+        long freeBytes = usableBytes + Math.min(occupiedBytes, sumOccupiedBytes());
+        capacityBytes = freeBytes - reserveBytes;
+        lendableCapacityBytes =
+                freeBytes - Math.max(reserveBytes, fileStore.getTotalSpace() / 100 * (100 - maxUsagePercent));
+        // Linux 6.2 added this file. Throttling starts midway between the limit and its half.
+        if (Files.exists(dirtyLimitFile)) {
+            maxUnwrittenBytes =
+                    Long.parseLong(Files.readAllLines(dirtyLimitFile).get(0)) / 4 * 3;
+        }
     }
 
     void removeDirectory(DiskDirectory directory) {
         directories.remove(directory);
     }
 
-    synchronized void sampleContention(long deviceBytesPerSecond) {
+    synchronized void sampleContention(long deviceBytesPerSecond, long unwrittenBytes) {
         long ownCompletedBytes = completedBytes.get();
         long[] fields;
         try {
@@ -88,13 +120,24 @@ final class DiskDevice {
             contended = false;
             return;
         }
+        // The kernel writes the node's dirty pages too, which is not another job's I/O.
+        long deviceWrittenBytes = fields[WRITE_SECTORS_INDEX] * SECTOR_BYTES;
+        long ownWrittenBytes = writtenBytes.get();
+        long unexplainedBytes = deviceWrittenBytes
+                - Math.min(deviceWrittenBytes, lastWrittenBytes)
+                - (ownWrittenBytes - lastOwnWrittenBytes);
+        long kernelWrittenBytes = Math.max(0, Math.min(unwrittenBytes, unexplainedBytes));
+        lastWrittenBytes = deviceWrittenBytes;
+        lastOwnWrittenBytes = ownWrittenBytes;
+        recordTransferStart(kernelWrittenBytes);
+        recordTransferEnd(kernelWrittenBytes);
         contended = contentionDetector.addSample(
                 new ContentionDetector.Sample(
                         System.nanoTime(),
                         (fields[READ_SECTORS_INDEX] + fields[WRITE_SECTORS_INDEX]) * SECTOR_BYTES,
                         fields[BUSY_MILLIS_INDEX],
                         startedBytes.get(),
-                        ownCompletedBytes),
+                        ownCompletedBytes + kernelWrittenBytes),
                 deviceBytesPerSecond);
     }
 

@@ -9,13 +9,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,20 +26,16 @@ import org.slf4j.LoggerFactory;
 final class DiskDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(DiskDirectory.class);
 
-    /** ext4 and XFS run direct writes to one file in parallel only inside allocated space. */
-    private static final int MAX_PREALLOCATION_BYTES = 32 << 20;
+    /** A smaller segment is more likely to be deleted whole, which unlike a hole never makes the kernel write it. */
+    private static final int MAX_ACTIVE_SEGMENT_BYTES = 64 << 20;
 
     final Path path;
 
     /** The segments of all directories. Ids are random, so an address never resolves to a file of another disk. */
     private final Map<Long, DiskSegment> segmentsById;
 
-    /** Orders the creation and preallocation of files. It is taken before this object's lock. */
-    private final Object appendLock = new Object();
-
     private final Set<DiskSegment> segmentsWithFreedRanges = new HashSet<>();
-    private @Nullable DiskSegment activeSegment;
-    private long lastAppendNanos;
+    private final Map<Long, DiskSegment> activeSegmentsByStream = new HashMap<>();
     private long occupiedBytes;
     private boolean releaseFailing;
     private volatile boolean direct = true;
@@ -55,7 +51,8 @@ final class DiskDirectory {
         direct = !Files.getFileStore(path).type().equals("tmpfs");
         for (long id : Directories.listFileNumbers(path, DiskSegment.FILE_PREFIX)) {
             long length = Files.size(path.resolve(DiskSegment.FILE_PREFIX + id));
-            DiskSegment segment = new DiskSegment(this, id, (int) Math.min(length, DiskAddress.MAX_SEGMENT_BYTES));
+            DiskSegment segment = new DiskSegment(
+                    this, id, 0, (int) Math.min(length & -NativeFile.BLOCK_BYTES, DiskAddress.MAX_SEGMENT_BYTES));
             if (segmentsById.putIfAbsent(id, segment) == null) {
                 synchronized (this) {
                     occupiedBytes += segment.occupiedBytes;
@@ -65,42 +62,44 @@ final class DiskDirectory {
         }
     }
 
-    /** Writes aligned buffers of {@code length} bytes in all consecutively, preallocating up to {@code spareBytes}. */
-    DiskAddress appendBuffers(List<ByteBuffer> buffers, int length, long spareBytes) throws IOException {
-        DiskSegment segment;
-        int offset;
-        synchronized (appendLock) {
-            segment = getWritableSegment(length);
-            offset = segment.appendOffset;
-            int allocatedOffset = preallocateSpace(segment, offset + length, spareBytes);
-            synchronized (this) {
-                addOccupiedBytes(segment, allocatedOffset - segment.allocatedOffset);
-                segment.allocatedOffset = allocatedOffset;
-                segment.appendOffset += length;
-                segment.liveBytes += length;
-            }
-            lastAppendNanos = System.nanoTime();
+    /** Assigns the next {@code length} bytes of the stream's segment. */
+    synchronized DiskAddress allocateRange(long streamId, int length) {
+        DiskSegment segment = activeSegmentsByStream.get(streamId);
+        if (segment == null || segment.appendOffset + length > MAX_ACTIVE_SEGMENT_BYTES) {
+            do {
+                segment = new DiskSegment(
+                        this, ThreadLocalRandom.current().nextLong(DiskAddress.SEGMENT_ID_BOUND), streamId, 0);
+            } while (segmentsById.putIfAbsent(segment.id, segment) != null);
+            activeSegmentsByStream.put(streamId, segment);
         }
-        try (NativeFile file = openFile(segment.path)) {
-            file.writeFully(buffers, offset);
-        } catch (IOException e) {
-            freeRange(segment, offset, length);
-            sealIdleSegment(Duration.ZERO);
-            throw e;
-        }
-        return new DiskAddress(segment.id, offset, length);
+        DiskAddress range = new DiskAddress(segment.id, segment.appendOffset, length);
+        segment.appendOffset += length;
+        segment.liveBytes += length;
+        segment.lastAppendNanos = System.nanoTime();
+        return range;
     }
 
-    NativeFile openFile(Path file) throws IOException {
+    /** Copies buffers to allocated ranges. One thread at a time writes to a segment. */
+    void writeRange(DiskSegment segment, int offset, List<ByteBuffer> buffers) throws IOException {
+        try (NativeFile file = segment.created ? NativeFile.open(segment.path) : NativeFile.create(segment.path)) {
+            segment.created = true;
+            file.writeFully(buffers, offset);
+        } catch (IOException e) {
+            sealSegment(segment);
+            throw e;
+        }
+    }
+
+    private NativeFile openUncached(Path file) throws IOException {
         return direct ? NativeFile.openDirect(file) : NativeFile.open(file);
     }
 
-    /** Opens a new file that has no name. If the process dies before the unlink, the next scan removes it. */
+    /** Opens a new file that has no name, for direct I/O. If the process dies before the unlink, the next scan removes it. */
     NativeFile openTemporaryFile() throws IOException {
         Path file = path.resolve(DiskSegment.FILE_PREFIX + DiskAddress.SEGMENT_ID_BOUND);
         Files.deleteIfExists(file);
         NativeFile.create(file).close();
-        NativeFile opened = openFile(file);
+        NativeFile opened = openUncached(file);
         try {
             Files.delete(file);
         } catch (IOException e) {
@@ -127,24 +126,21 @@ final class DiskDirectory {
         return occupiedBytes;
     }
 
-    /** Ends appends to the active segment and frees its preallocated space, if it had none for {@code idleTime}. */
-    void sealIdleSegment(Duration idleTime) {
-        synchronized (appendLock) {
-            synchronized (this) {
-                if (activeSegment != null && System.nanoTime() - lastAppendNanos >= idleTime.toNanos()) {
-                    activeSegment.freeTail();
-                    segmentsWithFreedRanges.add(activeSegment);
-                    activeSegment = null;
-                }
-            }
-        }
+    /** Ends appends to the segments that had none for {@code idleTime}. */
+    synchronized void sealIdleSegments(Duration idleTime) {
+        long nowNanos = System.nanoTime();
+        activeSegmentsByStream.values().removeIf(segment -> nowNanos - segment.lastAppendNanos >= idleTime.toNanos());
+    }
+
+    private synchronized void sealSegment(DiskSegment segment) {
+        activeSegmentsByStream.remove(segment.streamId, segment);
     }
 
     /**
-     * Punches the freed ranges and deletes the empty segments. The next call retries what fails. Only one thread at a
-     * time may call it.
+     * Deletes the empty segments and, with {@code punchHoles}, frees the ranges in the others. The next call retries
+     * what fails. Only one thread at a time may call it.
      */
-    void releaseFreedSpace() {
+    void releaseFreedSpace(boolean punchHoles) {
         List<DiskSegment> segments;
         synchronized (this) {
             segments = List.copyOf(segmentsWithFreedRanges);
@@ -152,7 +148,7 @@ final class DiskDirectory {
         IOException failure = null;
         for (DiskSegment segment : segments) {
             try {
-                releaseSegmentSpace(segment);
+                releaseSegmentSpace(segment, punchHoles);
             } catch (IOException e) {
                 failure = e;
             }
@@ -163,13 +159,18 @@ final class DiskDirectory {
         releaseFailing = failure != null;
     }
 
-    private void releaseSegmentSpace(DiskSegment segment) throws IOException {
+    private void releaseSegmentSpace(DiskSegment segment, boolean punchHoles) throws IOException {
         NavigableMap<Integer, Integer> ranges;
         boolean empty;
         synchronized (this) {
+            empty = segment.liveBytes == 0;
+            if (empty) {
+                sealSegment(segment);
+            } else if (!punchHoles) {
+                return;
+            }
             segmentsWithFreedRanges.remove(segment);
             ranges = segment.takeFreedRanges();
-            empty = segment.liveBytes == 0 && !segment.equals(activeSegment);
         }
         try {
             if (empty) {
@@ -200,45 +201,16 @@ final class DiskDirectory {
         }
     }
 
-    private synchronized void addOccupiedBytes(DiskSegment segment, int delta) {
+    synchronized void addOccupiedBytes(DiskSegment segment, int delta) {
         segment.occupiedBytes += delta;
         occupiedBytes += delta;
     }
 
-    private DiskSegment getWritableSegment(int length) throws IOException {
-        DiskSegment segment = activeSegment;
-        if (segment != null && segment.appendOffset + length <= DiskAddress.MAX_SEGMENT_BYTES) {
-            return segment;
-        }
-        sealIdleSegment(Duration.ZERO);
-        do {
-            segment = new DiskSegment(this, ThreadLocalRandom.current().nextLong(DiskAddress.SEGMENT_ID_BOUND), 0);
-        } while (segmentsById.putIfAbsent(segment.id, segment) != null);
-        try {
-            NativeFile.create(segment.path).close();
-        } catch (IOException e) {
-            segmentsById.remove(segment.id);
-            throw e;
-        }
-        synchronized (this) {
-            activeSegment = segment;
-        }
-        return segment;
+    synchronized int getLength(DiskSegment segment) {
+        return segment.appendOffset;
     }
 
-    /** Returns the segment's new allocated offset, which is at least {@code endOffset}. */
-    private static int preallocateSpace(DiskSegment segment, int endOffset, long spareBytes) {
-        if (endOffset <= segment.allocatedOffset) {
-            return segment.allocatedOffset;
-        }
-        long extraBytes = Math.min(spareBytes, Math.min(MAX_PREALLOCATION_BYTES, 8L * endOffset));
-        int allocatedOffset =
-                (int) Math.min(DiskAddress.MAX_SEGMENT_BYTES, endOffset + extraBytes) & -NativeFile.BLOCK_BYTES;
-        try (NativeFile file = NativeFile.open(segment.path)) {
-            file.allocateRange(segment.allocatedOffset, allocatedOffset - segment.allocatedOffset);
-        } catch (IOException ignored) {
-            // Preallocation only adds speed, and can succeed in part. The write reports a full or failed disk.
-        }
-        return allocatedOffset;
+    DiskSegment getSegment(DiskAddress range) {
+        return requireNonNull(segmentsById.get(range.segmentId()));
     }
 }

@@ -15,13 +15,18 @@ final class DiskSegment {
 
     final DiskDirectory directory;
     final long id;
+    /** The stream that appends to this segment, if it is active. */
+    final long streamId;
+
     final Path path;
 
+    /** The disk has refused some of its pages, which must therefore stay in the page cache. */
+    volatile boolean writeBackFailed;
+
+    boolean created;
+    long lastAppendNanos;
     /** The end of the ranges that were assigned to writes. */
     int appendOffset;
-
-    /** The end of the space that is reserved in the file system. */
-    int allocatedOffset;
 
     int liveBytes;
 
@@ -32,12 +37,13 @@ final class DiskSegment {
     private NavigableMap<Integer, Integer> freedRanges = new TreeMap<>();
 
     /** The first {@code length} bytes exist and are free unless they are restored. */
-    DiskSegment(DiskDirectory directory, long id, int length) {
+    DiskSegment(DiskDirectory directory, long id, long streamId, int length) {
         this.directory = directory;
         this.id = id;
+        this.streamId = streamId;
         this.path = directory.path.resolve(FILE_PREFIX + id);
         appendOffset = length;
-        allocatedOffset = length;
+
         occupiedBytes = length;
         addFreedRange(0, length);
     }
@@ -58,11 +64,6 @@ final class DiskSegment {
     void freeRange(int offset, int length) {
         liveBytes -= length;
         addFreedRange(offset, offset + length);
-    }
-
-    /** Frees the preallocated space. No range may be appended afterwards. */
-    void freeTail() {
-        addFreedRange(appendOffset, allocatedOffset);
     }
 
     NavigableMap<Integer, Integer> takeFreedRanges() {

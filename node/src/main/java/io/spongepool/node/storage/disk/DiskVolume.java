@@ -3,7 +3,6 @@ package io.spongepool.node.storage.disk;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.node.os.ErrnoException;
-import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
@@ -23,16 +22,17 @@ import org.slf4j.LoggerFactory;
 
 /** A disk directory with its health and its own threads, so that a slow or failed disk does not delay the others. */
 final class DiskVolume {
-    static final int MAX_WRITE_DEPTH = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskVolume.class);
     private static final int READ_DEPTH = 8;
+    private static final int COPY_THREAD_COUNT =
+            Math.min(8, Runtime.getRuntime().availableProcessors() + 1);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FULL_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FAILED_RETRY_DELAY = Duration.ofSeconds(5);
-    private static final Duration SEGMENT_IDLE_TIME = Duration.ofSeconds(1);
+    private static final Duration SEGMENT_IDLE_TIME = Duration.ofSeconds(10);
 
-    /** Lets the frees of one file merge into a few large holes or an unlink. */
+    /** Lets the frees of one file merge into an unlink. Holes wait for the next check. */
     private static final Duration RELEASE_DELAY = Duration.ofMillis(50);
 
     enum State {
@@ -43,28 +43,39 @@ final class DiskVolume {
 
     final DiskDirectory directory;
     final ExecutorService readers = ThreadPools.createPool("disk-read", READ_DEPTH);
-    final ExecutorService writers = ThreadPools.createPool("disk-write", MAX_WRITE_DEPTH);
+    final ExecutorService cachedReaders = ThreadPools.createPool("cache-read", COPY_THREAD_COUNT);
+    final ExecutorService writers = ThreadPools.createPool("cache-write", COPY_THREAD_COUNT);
     private final ExecutorService maintenance = ThreadPools.createPool("disk-maintenance", 1);
+    // Each kind of I/O has its own watchdog, since the others can go on while it hangs.
     final IoWatchdog readWatchdog;
-
-    /** Separate from reads, which still complete on a frozen file system or behind a blocked journal. */
+    final IoWatchdog cachedReadWatchdog;
     final IoWatchdog writeWatchdog;
+    private final IoWatchdog writeBackWatchdog;
+    final WriteBack writeBack;
+    final ReadAhead readAhead = new ReadAhead(this, cachedReaders);
 
     private final DirectoryLock lock = new DirectoryLock();
     private final DiskSettings settings;
     private final Map<Long, DiskDevice> devicesByNumber;
     private final AtomicBoolean releaseScheduled = new AtomicBoolean();
     private final Object releaseLock = new Object();
-    private volatile DiskDevice device = new DiskDevice(0, 0);
+    private volatile DiskDevice device = new DiskDevice(0, 0, 100);
     private volatile State state = State.HEALTHY;
     private volatile long retryNanos;
     private @Nullable FileStore fileStore;
     private long slotBytes;
 
     DiskVolume(
-            DiskDirectory directory, DiskSettings settings, Map<Long, DiskDevice> devicesByNumber, Duration ioTimeout) {
+            DiskDirectory directory,
+            DiskSettings settings,
+            Map<Long, DiskDevice> devicesByNumber,
+            UnwrittenBytes unwrittenBytes,
+            Duration ioTimeout) {
         this.readWatchdog = createWatchdog("read", ioTimeout);
         this.writeWatchdog = createWatchdog("write", ioTimeout);
+        this.cachedReadWatchdog = createWatchdog("read", ioTimeout);
+        this.writeBackWatchdog = createWatchdog("write", ioTimeout);
+        this.writeBack = new WriteBack(this, unwrittenBytes, settings.writeBackDelay(), writeBackWatchdog);
         this.directory = directory;
         this.settings = settings;
         this.devicesByNumber = devicesByNumber;
@@ -88,30 +99,20 @@ final class DiskVolume {
         return sum;
     }
 
-    /** Writes aligned buffers consecutively and blocks until they are stored. */
-    DiskAddress appendBuffers(List<ByteBuffer> buffers, long spareBytes) throws IOException {
+    /** Copies buffers to allocated ranges in the page cache. It blocks. */
+    void writeRange(DiskSegment segment, int offset, int length, List<ByteBuffer> buffers) throws IOException {
         try {
-            return appendAndMeasure(buffers.stream().map(ByteBuffer::duplicate).toList(), spareBytes);
+            directory.writeRange(
+                    segment, offset, buffers.stream().map(ByteBuffer::duplicate).toList());
         } catch (IOException e) {
             if (!ErrnoException.isOutOfSpace(e)) {
                 throw e;
             }
             // Freed slots count as available before their space has returned to the file system.
-            releaseFreedSpace();
-            return appendAndMeasure(buffers, 0);
-        }
-    }
-
-    /** Fills the aligned buffer {@code target} from the aligned {@code offset}. It blocks. */
-    void readRange(DiskSegment segment, int offset, ByteBuffer target) throws IOException {
-        DiskDevice source = device;
-        int length = target.remaining();
-        source.writeRate.recordRead(length);
-        source.recordTransferStart(length);
-        try (NativeFile file = directory.openFile(segment.path)) {
-            file.readFully(target, offset);
+            releaseFreedSpace(true);
+            directory.writeRange(segment, offset, buffers);
         } finally {
-            source.recordTransferEnd(length);
+            directory.addOccupiedBytes(segment, length);
         }
     }
 
@@ -124,7 +125,10 @@ final class DiskVolume {
     }
 
     private boolean isStalled() {
-        return readWatchdog.isStalled() || writeWatchdog.isStalled();
+        return readWatchdog.isStalled()
+                || cachedReadWatchdog.isStalled()
+                || writeWatchdog.isStalled()
+                || writeBackWatchdog.isStalled();
     }
 
     private IoWatchdog createWatchdog(String operationName, Duration timeout) {
@@ -166,37 +170,22 @@ final class DiskVolume {
         if (releaseScheduled.compareAndSet(false, true)) {
             ThreadPools.scheduleTask(maintenance, RELEASE_DELAY, () -> {
                 releaseScheduled.set(false);
-                releaseFreedSpace();
+                releaseFreedSpace(false);
             });
         }
     }
 
-    private void releaseFreedSpace() {
+    private void releaseFreedSpace(boolean punchHoles) {
         synchronized (releaseLock) {
-            directory.releaseFreedSpace();
+            directory.releaseFreedSpace(punchHoles);
         }
     }
 
     void close() {
-        List.of(maintenance, writers, readers).forEach(ThreadPools::stopPool);
+        readAhead.close();
+        List.of(maintenance, writers, readers, cachedReaders).forEach(ThreadPools::stopPool);
+        writeBack.close();
         lock.close();
-    }
-
-    private DiskAddress appendAndMeasure(List<ByteBuffer> buffers, long spareBytes) throws IOException {
-        DiskDevice target = device;
-        int length = buffers.stream().mapToInt(ByteBuffer::remaining).sum();
-        int writtenBytes = 0;
-        target.recordTransferStart(length);
-        target.writeRate.recordWriteStart(System.nanoTime());
-        try {
-            DiskAddress range = directory.appendBuffers(buffers, length, spareBytes);
-            writtenBytes = length;
-            return range;
-        } finally {
-            target.writtenBytes.addAndGet(writtenBytes);
-            target.writeRate.recordWriteEnd(writtenBytes, System.nanoTime());
-            target.recordTransferEnd(length);
-        }
     }
 
     private void attachDirectory() throws IOException {
@@ -208,7 +197,7 @@ final class DiskVolume {
         // A repaired directory can be on another device.
         DiskDevice newDevice = devicesByNumber.computeIfAbsent(
                 (Long) Files.getAttribute(directory.path, "unix:dev"),
-                number -> new DiskDevice(number, settings.reserveBytes()));
+                number -> new DiskDevice(number, settings.reserveBytes(), settings.maxUsagePercent()));
         synchronized (this) {
             device.removeDirectory(directory);
             newDevice.slotBytes.addAndGet(slotBytes);
@@ -219,8 +208,10 @@ final class DiskVolume {
     }
 
     private void runChecks() {
-        directory.sealIdleSegment(SEGMENT_IDLE_TIME);
-        releaseFreedSpace();
+        directory.sealIdleSegments(SEGMENT_IDLE_TIME);
+        readAhead.expireWindows();
+        writeBack.startIfNeeded();
+        releaseFreedSpace(true);
         try {
             if (state != State.HEALTHY && !isStalled() && System.nanoTime() - retryNanos >= 0) {
                 attachDirectory();
@@ -246,17 +237,17 @@ final class DiskVolume {
         if (target.sampling.compareAndSet(false, true)) {
             try {
                 target.sampleSpace(directory, requireNonNull(fileStore));
-                target.sampleContention(getWriteBytesPerSecond());
+                target.sampleContention(getWriteBytesPerSecond(), writeBack.getUnwrittenBytes());
                 if (settings.writeBytesPerSecond() == 0
                         && settings.maxBytes() > 0
                         && target.writeRate.needsProbe(System.nanoTime())) {
-                    IoWatchdog.Operation probe = writeWatchdog.startOperation(() -> {});
+                    IoWatchdog.Operation probe = writeBackWatchdog.startOperation(() -> {});
                     try {
                         WriteRateProbe.measureDevice(target, directory, maintenance::isShutdown);
                     } finally {
                         probe.complete();
                     }
-                    target.sampleContention(getWriteBytesPerSecond());
+                    target.sampleContention(getWriteBytesPerSecond(), writeBack.getUnwrittenBytes());
                 }
             } finally {
                 target.sampling.set(false);

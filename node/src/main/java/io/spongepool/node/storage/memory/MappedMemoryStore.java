@@ -6,7 +6,6 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
-import io.spongepool.core.port.ChunkStore;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.node.buffer.CopyablePayload;
@@ -143,7 +142,7 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     }
 
     private static boolean isValidCapacity(int capacity) {
-        return capacity <= CoreSettings.MAX_CHUNK_BYTES && capacity == ChunkStore.getSlotBytes(capacity);
+        return capacity <= CoreSettings.MAX_CHUNK_BYTES && capacity == MemoryStore.getSlotBytes(capacity);
     }
 
     private final class SlotView extends UnpooledDirectByteBuf {

@@ -67,7 +67,7 @@ class MappedMemoryStoreTest {
         chunks.addAll(driver.writeChunks(store, 40, MIB));
         Collections.shuffle(chunks, new Random(1));
         List<Chunk> remaining = chunks.subList(0, 500);
-        long remainingBytes = remaining.stream().mapToLong(Chunk::getCapacity).sum();
+        long remainingBytes = remaining.stream().mapToLong(Chunk::capacity).sum();
         freeChunks(store, chunks.subList(500, chunks.size()));
 
         store.setResidentLimit(remainingBytes);
@@ -107,7 +107,7 @@ class MappedMemoryStoreTest {
                 .join();
         data.release();
 
-        driver.verifyChunks(store, List.of(new Chunk(address, MIB, 5)));
+        driver.verifyChunks(store, List.of(new Chunk(address, MIB, MIB, 5)));
     }
 
     @Test
@@ -139,14 +139,14 @@ class MappedMemoryStoreTest {
         store.close();
 
         store = MappedMemoryStore.openLocal(new MemoryDirectory(directory, List::of), driver.workers, driver.core);
-        assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), chunk.getCapacity()));
-        assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), chunk.getCapacity()));
+        assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), chunk.capacity()));
+        assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), chunk.capacity()));
         assertThat(store.restore(1L << 40, MIB)).isFalse();
         store.finishRestore();
 
         assertThat(measureResidentBytes(false))
                 .isEqualTo(store.getResidentBytes())
-                .isEqualTo(restored.stream().mapToLong(Chunk::getCapacity).sum());
+                .isEqualTo(restored.stream().mapToLong(Chunk::capacity).sum());
         assertThat(Files.getPosixFilePermissions(directory.resolve("segment-0")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         driver.verifyChunks(store, driver.writeChunks(store, 80, MIB));

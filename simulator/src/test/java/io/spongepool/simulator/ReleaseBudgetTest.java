@@ -9,6 +9,7 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
+import io.spongepool.protocol.TierBytes;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;
@@ -21,8 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Fills lent memory up to what the disks can back, which the random seeds' small pools never do. */
-class DiskBackingTest {
+/** Fills the pool with as many unwritten bytes as the disks can back, which the random seeds' small pools never do. */
+class ReleaseBudgetTest {
     private static final int CHUNK_BYTES = 4096;
     private static final int LENDER_COUNT = 4;
     private static final long DISK_RATE = 10L * CHUNK_BYTES;
@@ -38,6 +39,7 @@ class DiskBackingTest {
     @ParameterizedTest(name = "{0} of node {1}")
     @CsvSource({
         "CONTENDED_DISK, 1",
+        "MEMORY_PRESSURE, 1",
         "PARTITION, 1",
         "FULL_DISK, 1",
         "REBOOT, 1",
@@ -51,7 +53,7 @@ class DiskBackingTest {
         startNodes();
         owners.forEach(owner -> appendChunks(createClient(owner), 0, 0, Long.MAX_VALUE));
         queue.runFor(60 * SECOND);
-        assertThat(sumResidentBytes(lenders)).isGreaterThan(69 * DISK_RATE * nodes.size());
+        assertThat(sumResidentBytes(lenders)).isGreaterThan(90 * DISK_RATE * LENDER_COUNT);
         assertThat(failures).isEmpty();
 
         reclaimMemory(lenders);
@@ -70,25 +72,43 @@ class DiskBackingTest {
     }
 
     @Test
-    void ownerRegainsDiskSpaceThatBackedEvictedChunks() {
-        long diskBytes = 100L * CHUNK_BYTES;
-        List<SimulatedNode> lenders = addNodes(LENDER_COUNT, diskBytes, diskBytes);
-        SimulatedNode owner = addNodes(1, 0, diskBytes).get(0);
+    void tasksProceedWhileSlowedDisksWriteTheExcess() {
+        List<SimulatedNode> lenders = addNodes(LENDER_COUNT, LARGE_BYTES, LARGE_BYTES);
+        SimulatedNode owner = addNodes(1, LARGE_BYTES, LARGE_BYTES).get(0);
         startNodes();
-        SimulatedClient client = createClient(owner);
-        appendChunks(client, 0, 0, diskBytes);
-        queue.runFor(10 * SECOND);
-        assertThat(owner.getStatus().get(Metric.BACKING_BYTES)).isPositive();
+        appendChunks(createClient(owner), 0, 0, Long.MAX_VALUE);
+        queue.runFor(120 * SECOND);
 
-        owner.receivingBlocked = true;
-        reclaimMemory(lenders);
-        queue.runFor(8 * SECOND);
-        assertThat(sumResidentBytes(lenders)).isZero();
-        owner.receivingBlocked = false;
-        appendChunks(client, 1, 0, Long.MAX_VALUE);
+        nodes.forEach(node -> node.disk.slowdownFactor = 5);
+        for (int interval = 0; interval < 10; interval++) {
+            long appendedBytes = owner.getStatus().get(Metric.APPENDED_BYTES_TOTAL);
+            queue.runFor(10 * SECOND);
+            assertThat(owner.getStatus().get(Metric.APPENDED_BYTES_TOTAL)).isGreaterThan(appendedBytes);
+        }
+        queue.runFor(400 * SECOND);
+
+        assertThat(failures).isEmpty();
+        assertThat(lenders).allMatch(node -> node.disk.getUnwrittenBytes() <= 50 * DISK_RATE / 5 + CHUNK_BYTES);
+    }
+
+    @Test
+    void ownerLearnsOfChunksThatTheKernelHasDropped() {
+        List<SimulatedNode> lenders = addNodes(LENDER_COUNT, LARGE_BYTES, LARGE_BYTES);
+        SimulatedNode owner = addNodes(1, 20L * CHUNK_BYTES, LARGE_BYTES).get(0);
+        startNodes();
+        appendChunks(createClient(owner), 0, 0, 200L * CHUNK_BYTES);
         queue.runFor(60 * SECOND);
-        assertThat(failures).extracting(Failure::kind).containsExactly(Failure.Kind.NO_SPACE);
-        assertThat(owner.disk.getAvailableBytes()).isZero();
+        TierBytes before = owner.getStatus().summary().storedBytes();
+        assertThat(before.remoteMemory()).isPositive();
+
+        nodes.forEach(node -> node.disk.dropCleanSlots(1));
+        queue.runFor(8 * SECOND);
+
+        TierBytes after = owner.getStatus().summary().storedBytes();
+        assertThat(after.remoteMemory()).isZero();
+        assertThat(after.remoteDisk()).isEqualTo(before.remoteDisk() + before.remoteMemory());
+        assertThat(owner.getStatus().get(Metric.LOCAL_MEMORY_BYTES)).isZero();
+        assertThat(lenders).allMatch(node -> node.getStatus().get(Metric.LENT_BYTES) == 0);
     }
 
     @Test
@@ -150,8 +170,6 @@ class DiskBackingTest {
     }
 
     private static long sumResidentBytes(List<SimulatedNode> lenders) {
-        return lenders.stream()
-                .mapToLong(lender -> lender.lentMemory.getResidentBytes())
-                .sum();
+        return lenders.stream().mapToLong(lender -> lender.disk.getLentBytes()).sum();
     }
 }

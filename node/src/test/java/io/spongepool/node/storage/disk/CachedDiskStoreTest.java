@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.port.DiskStore;
 import io.spongepool.node.os.TestMount;
 import io.spongepool.node.os.TmpfsDirectoryFactory;
 import io.spongepool.node.storage.StoreDriver;
@@ -22,20 +23,21 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class DirectDiskStoreTest {
+class CachedDiskStoreTest {
     private static final long WRITE_RATE = 200 * MIB;
 
     @TempDir
     Path root;
 
     private final StoreDriver driver = new StoreDriver();
-    private DirectDiskStore store;
+    private CachedDiskStore store;
 
     @AfterEach
     void closeStore() {
@@ -48,7 +50,7 @@ class DirectDiskStoreTest {
     @Test
     void usesAllDirectoriesAndReturnsFreedSpace() throws IOException {
         List<Path> directories = List.of(root.resolve("a"), root.resolve("b c"), root.resolve("d/e"));
-        startStore(new DiskSettings(directories, 256 * MIB, 0, WRITE_RATE));
+        startStore(createSettings(directories, 256 * MIB, 0, WRITE_RATE));
         List<Chunk> chunks = driver.runRandomWorkload(store, 40);
         long liveBytes = chunks.stream().mapToLong(Chunk::length).sum();
         for (Path directory : directories) {
@@ -68,8 +70,8 @@ class DirectDiskStoreTest {
 
     @Test
     void enforcesSizeCap() throws IOException {
-        startStore(new DiskSettings(List.of(root), 10 * MIB, 0, WRITE_RATE));
-        CompletableFuture<Chunk> pending = driver.startWrite(store, MIB - 1, false);
+        startStore(createSettings(List.of(root), 10 * MIB, 0, WRITE_RATE));
+        CompletableFuture<Chunk> pending = driver.startWrite(store, MIB - 1, 0);
         assertThat(store.getAvailableBytes()).isEqualTo(9 * MIB);
         assertThat(driver.fillStore(store, MIB)).hasSize(9);
 
@@ -80,7 +82,7 @@ class DirectDiskStoreTest {
 
     @Test
     void refusesWritesWithoutDirectories() throws IOException {
-        startStore(new DiskSettings(List.of(), Long.MAX_VALUE, 0, 0));
+        startStore(createSettings(List.of(), Long.MAX_VALUE, 0, 0));
 
         assertThat(driver.fillStore(store, 1)).isEmpty();
         assertThat(store.getWriteBytesPerSecond()).isPositive();
@@ -88,35 +90,104 @@ class DirectDiskStoreTest {
     }
 
     @Test
-    void writesUrgentChunkBeforeQueuedChunks() throws IOException {
-        startStore(new DiskSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
-        List<CompletableFuture<Chunk>> writes = new ArrayList<>();
-        // Holding the queue's monitor keeps the first writes from completing, so the others stay queued.
-        synchronized (store.writeQueue) {
-            IntStream.range(0, 20).forEach(index -> writes.add(driver.startWrite(store, 5 * KIB, index == 19)));
-        }
+    void keepsEachStreamAdjacentInItsOwnFile() throws IOException {
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<CompletableFuture<Chunk>> writes = IntStream.range(0, 20)
+                .mapToObj(index -> driver.startWrite(store, 5 * KIB, index % 2))
+                .toList();
         List<Chunk> chunks = writes.stream().map(CompletableFuture::join).toList();
 
-        // One coalesced write holds the urgent chunk and then the 17 that it overtook.
-        int urgentOffset = DiskAddress.decode(chunks.get(19).address()).offset();
-        for (int index = 2; index < 19; index++) {
-            assertThat(DiskAddress.decode(chunks.get(index).address()).offset())
-                    .isEqualTo(urgentOffset + (index - 1) * 8 * KIB);
+        for (int index = 0; index < chunks.size(); index++) {
+            assertThat(DiskAddress.decode(chunks.get(index).address()).offset()).isEqualTo(index / 2 * 8 * KIB);
         }
+        assertThat(listSegments(root)).hasSize(2);
         driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void writesBackOnlyWhatExceedsThreshold() throws IOException {
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, 4 * MIB));
+        List<Chunk> chunks = driver.writeChunks(store, 16, MIB);
+        assertThat(store.getUnwrittenBytes()).isEqualTo(16 * MIB);
+
+        store.setCacheLimits(4 * MIB, MIB);
+
+        await().atMost(TIMEOUT).until(() -> store.getUnwrittenBytes() == 4 * MIB);
+        assertThat(findEvictedSlots(chunks)).isEmpty();
+        freeChunks(store, chunks);
+        assertThat(store.getUnwrittenBytes()).isZero();
+    }
+
+    @Test
+    void evictsFromPageCacheAndReadsAhead() throws IOException {
+        assumeCacheCanBeDropped();
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<Chunk> chunks = driver.writeChunks(store, 8, MIB);
+        store.setCacheLimits(Long.MAX_VALUE, 32 * MIB);
+
+        // The kernel keeps a page to which it has a transient reference.
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            chunks.forEach(this::evictChunk);
+            assertThat(store.getUnwrittenBytes()).isZero();
+            assertThat(findEvictedSlots(chunks)).hasSize(8);
+        });
+
+        // The window is an eighth of the budget.
+        driver.verifyChunks(store, chunks.subList(0, 1));
+        assertThat(chunks.stream().skip(1).map(chunk -> store.isCached(chunk.address())))
+                .containsExactly(true, true, true, false, false, false, false);
+        driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void reportsChunksThatCannotBeWrittenBack() throws IOException {
+        Path directory = root.resolve("disk");
+        startStore(createSettings(List.of(directory), Long.MAX_VALUE, 0, WRITE_RATE));
+        CompletableFuture<Set<Long>> failedAddresses = new CompletableFuture<>();
+        store.setListener(new DiskStore.Listener() {
+            @Override
+            public void onWriteBack(long bytes) {}
+
+            @Override
+            public void onWriteBackFailure(Set<Long> addresses) {
+                failedAddresses.complete(addresses);
+            }
+        });
+        List<Chunk> chunks = driver.writeChunks(store, 4, MIB);
+        Files.move(directory, root.resolve("moved"));
+        Files.createFile(directory);
+
+        evictChunk(chunks.get(0));
+
+        assertThat(failedAddresses.join())
+                .containsExactlyInAnyOrderElementsOf(
+                        chunks.stream().map(Chunk::address).toList());
+        assertThat(store.listFailedDirectories()).containsExactly(directory);
+        assertThat(store.getUnwrittenBytes()).isZero();
+    }
+
+    @Test
+    void lendsNoSpaceAboveUsageLimit() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(root.resolve("small"), 100 * MIB)) {
+            startStore(new DiskSettings(List.of(mount.getPath()), Long.MAX_VALUE, 0, WRITE_RATE, 85, TIMEOUT));
+            driver.writeChunks(store, 80, MIB);
+
+            assertThat(store.getLendableBytes()).isBetween(4L * MIB, 5L * MIB);
+            assertThat(store.getAvailableBytes()).isBetween(19L * MIB, 20L * MIB);
+        }
     }
 
     @Test
     void restoresChunksFromReorderedDirectoriesAndDeletesTheRest() throws IOException {
         Path first = root.resolve("a");
         Path second = root.resolve("b");
-        startStore(new DiskSettings(List.of(first, second), 64 * MIB, 0, WRITE_RATE));
+        startStore(createSettings(List.of(first, second), 64 * MIB, 0, WRITE_RATE));
         List<Chunk> restored = driver.writeChunks(store, 20, MIB).subList(5, 11);
         store.close();
         Path foreignFile = Files.writeString(first.resolve("notes.txt"), "not a segment");
 
-        store = DirectDiskStore.open(
-                new DiskSettings(List.of(second, first), 64 * MIB, 0, WRITE_RATE), driver.allocator, driver.core);
+        store = CachedDiskStore.open(
+                createSettings(List.of(second, first), 64 * MIB, 0, WRITE_RATE), driver.allocator, driver.core);
         assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), MIB));
         assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), MIB));
         assertThat(store.restore(new DiskAddress(1, 0, MIB).encode(), MIB)).isFalse();
@@ -131,7 +202,7 @@ class DirectDiskStoreTest {
 
     @Test
     void reportsTruncatedAndMissingSegments() throws IOException {
-        startStore(new DiskSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
         List<Chunk> chunks = driver.writeChunks(store, 1, MIB);
         Path segment = listSegments(root).get(0);
 
@@ -146,7 +217,7 @@ class DirectDiskStoreTest {
     @Test
     void retriesInAnotherDirectoryAndReturnsToRepairedOne() throws IOException {
         Path failing = root.resolve("failing");
-        startStore(new DiskSettings(List.of(failing, root.resolve("healthy")), Long.MAX_VALUE, 0, WRITE_RATE));
+        startStore(createSettings(List.of(failing, root.resolve("healthy")), Long.MAX_VALUE, 0, WRITE_RATE));
         List<Chunk> earlier = driver.writeChunks(store, 8, MIB);
         Path moved = Files.move(failing, root.resolve("moved"));
         Files.createFile(failing);
@@ -169,6 +240,7 @@ class DirectDiskStoreTest {
         assumeFalse(Files.getFileStore(root).equals(Files.getFileStore(blockedDirectory)), "needs two file systems");
         List<Chunk> chunks;
         synchronized (startStoreAndGetIoMonitor(List.of(blockedDirectory, root))) {
+            blockWriters();
             chunks = driver.writeChunks(store, 16, MIB);
 
             assertThat(store.listFailedDirectories()).containsExactly(blockedDirectory);
@@ -189,7 +261,8 @@ class DirectDiskStoreTest {
         Object ioMonitor = startStoreAndGetIoMonitor(List.of(directory));
         List<Chunk> chunks = driver.writeChunks(store, 12, MIB);
         synchronized (ioMonitor) {
-            CompletableFuture<Chunk> write = driver.startWrite(store, MIB, true);
+            blockWriters();
+            CompletableFuture<Chunk> write = driver.startWrite(store, MIB, 0);
             List<CompletableFuture<Payload>> reads = chunks.stream()
                     .map(chunk -> driver.<Payload>startCall(callback -> store.read(chunk.address(), 0, MIB, callback)))
                     .toList();
@@ -213,7 +286,7 @@ class DirectDiskStoreTest {
     @Test
     void returnsSpaceThatWasFreedDuringOutage() throws IOException {
         Path directory = root.resolve("disk");
-        startStore(new DiskSettings(List.of(directory), Long.MAX_VALUE, 0, WRITE_RATE));
+        startStore(createSettings(List.of(directory), Long.MAX_VALUE, 0, WRITE_RATE));
         List<Chunk> chunks = driver.writeChunks(store, 8, MIB);
         Path moved = Files.move(directory, root.resolve("moved"));
         Files.createFile(directory);
@@ -232,7 +305,7 @@ class DirectDiskStoreTest {
     @Test
     void leavesReserveOnFileSystemThatDirectoriesShare() throws IOException {
         try (TestMount mount = TestMount.mountTmpfs(root.resolve("mount"), 32 * MIB)) {
-            startStore(new DiskSettings(
+            startStore(createSettings(
                     List.of(mount.getPath().resolve("a"), mount.getPath().resolve("b")),
                     Long.MAX_VALUE,
                     8 * MIB,
@@ -247,8 +320,7 @@ class DirectDiskStoreTest {
     @Test
     void skipsDirectoryThatAnotherJobFilled() throws IOException {
         try (TestMount mount = TestMount.mountTmpfs(root.resolve("mount"), 32 * MIB)) {
-            startStore(
-                    new DiskSettings(List.of(mount.getPath(), root.resolve("other")), Long.MAX_VALUE, 0, WRITE_RATE));
+            startStore(createSettings(List.of(mount.getPath(), root.resolve("other")), Long.MAX_VALUE, 0, WRITE_RATE));
             Path filler = mount.fillFreeSpace();
 
             driver.verifyChunks(store, driver.writeChunks(store, 16, MIB));
@@ -264,7 +336,7 @@ class DirectDiskStoreTest {
 
     @Test
     void measuresWriteRateAndLeavesNoProbeFile() throws IOException {
-        startStore(new DiskSettings(List.of(root), Long.MAX_VALUE, 0, 0));
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, 0));
 
         await().atMost(TIMEOUT)
                 .until(() -> store.getWriteBytesPerSecond() != new WriteRateEstimator().getBytesPerSecond());
@@ -276,14 +348,14 @@ class DirectDiskStoreTest {
     void rejectsDirectoryThatIsListedTwice() throws IOException {
         Path link = Files.createSymbolicLink(root.resolve("link"), root);
 
-        assertThatThrownBy(() -> startStore(new DiskSettings(List.of(root, link), MIB, 0, 0)))
+        assertThatThrownBy(() -> startStore(createSettings(List.of(root, link), MIB, 0, 0)))
                 .hasMessageContaining("listed more than once");
     }
 
-    /** Returns a monitor that each read and write on the first directory's device takes once it has its buffers. */
+    /** Returns the monitor of the first directory's device, which each read from disk takes. */
     private Object startStoreAndGetIoMonitor(List<Path> directories) {
-        store = new DirectDiskStore(
-                new DiskSettings(directories, 32 * MIB, 0, WRITE_RATE),
+        store = new CachedDiskStore(
+                createSettings(directories, 32 * MIB, 0, WRITE_RATE),
                 Duration.ofSeconds(5),
                 driver.allocator,
                 driver.core);
@@ -291,8 +363,37 @@ class DirectDiskStoreTest {
         return store.volumes.get(0).getDevice().writeRate;
     }
 
+    /** Occupies the first directory's writer threads until its device's monitor is released. */
+    private void blockWriters() {
+        DiskVolume volume = store.volumes.get(0);
+        IntStream.range(0, 64)
+                .forEach(index -> volume.writers.execute(
+                        () -> volume.getDevice().writeRate.recordRead(0)));
+    }
+
+    private void assumeCacheCanBeDropped() throws IOException {
+        assumeFalse(
+                List.of("tmpfs", "overlay").contains(Files.getFileStore(root).type()), "needs a disk file system");
+    }
+
+    private void evictChunk(Chunk chunk) {
+        driver.<Boolean>startCall(callback -> store.evict(chunk.address(), () -> callback.onSuccess(true)))
+                .join();
+    }
+
+    private List<Long> findEvictedSlots(List<Chunk> chunks) {
+        return driver.<List<Long>>startCall(callback -> store.findEvictedSlots(
+                        chunks.stream().map(Chunk::address).toList(), callback::onSuccess))
+                .join();
+    }
+
+    private static DiskSettings createSettings(
+            List<Path> directories, long maxBytes, long reserveBytes, long writeRate) {
+        return new DiskSettings(directories, maxBytes, reserveBytes, writeRate, 100, Duration.ofMinutes(10));
+    }
+
     private void startStore(DiskSettings settings) throws IOException {
-        store = DirectDiskStore.open(settings, driver.allocator, driver.core);
+        store = CachedDiskStore.open(settings, driver.allocator, driver.core);
         store.finishRestore();
     }
 

@@ -1,0 +1,124 @@
+package io.spongepool.core.owner.placement;
+
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.placement.PlacementPlanner.Action;
+import io.spongepool.core.owner.placement.PlacementPlanner.Availability;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.WriteQueue;
+import io.spongepool.core.port.DiskStore;
+import java.util.function.IntSupplier;
+
+/** Tracks the placements in flight, and describes the node's state to the {@link PlacementPlanner}. */
+public final class PlacementState {
+    private static final long MAX_SMALL_FILE_RESERVE_BYTES = 64 << 20;
+    private static final long ABORT_BACKOFF_NANOS = 50 * Durations.MILLISECOND;
+
+    /** An action. {@code width} is the most data chunks of a stripe, and {@code inMemory} the tier of a local chunk. */
+    public record Decision(Action action, int width, boolean inMemory) {}
+
+    private final NodeContext context;
+    private final Capacity capacity;
+    private final CopyLedger ledger;
+    private final DestinationSelector selector;
+    private final IntSupplier waitingPlacementCount;
+    private final StripeWindow window;
+    /** Chunks that are assigned to the local disk store, including those not yet in its queue. */
+    private final ByteCounter localPlacementBytes = new ByteCounter("local placements");
+
+    private long lastAbortNanos = Durations.NEVER;
+
+    public PlacementState(
+            NodeContext context,
+            Capacity capacity,
+            CopyLedger ledger,
+            DestinationSelector selector,
+            IntSupplier waitingPlacementCount) {
+        this.context = context;
+        this.capacity = capacity;
+        this.ledger = ledger;
+        this.selector = selector;
+        this.waitingPlacementCount = waitingPlacementCount;
+        this.window = new StripeWindow(context);
+    }
+
+    public StripeWindow getWindow() {
+        return window;
+    }
+
+    public void addLocalPlacementBytes(long delta) {
+        localPlacementBytes.add(delta);
+    }
+
+    /** Suspends stripes briefly, so that a nearly full cluster uses local space and does not retry the same stripe. */
+    public void recordStripeAbort() {
+        lastAbortNanos = context.getNanos();
+    }
+
+    /** Decides for the ready chunks of a file, which start with {@code chunk} and need up to {@code slotBytes} each. */
+    public Decision decidePlacement(Chunk chunk, int slotBytes) {
+        Session session = chunk.getFile().getSession();
+        PlacementPlanner.Path local = describeLocalPath(chunk);
+        if (local.hasMemory() && local.availability() == Availability.IMMEDIATE) {
+            // The planner's choice whatever the holders offer, so a small spill opens no connection.
+            return new Decision(Action.LOCAL, 0, true);
+        }
+        selector.markActive();
+        DestinationSelector.MachineCounts machines = selector.countMachines(
+                slotBytes,
+                session.isWithinQuota(
+                        context.settings,
+                        2L * slotBytes + session.getFlushingBytes().get()));
+        // The last free slots of mostly full lenders go to wide stripes that mix tiers, not to mirrors.
+        boolean remoteMemory = machines.memoryCount() >= 2 && 2 * machines.memoryCount() >= machines.lenderCount();
+        int width = (remoteMemory ? machines.memoryCount() : machines.usableCount()) - 1;
+        Action action = PlacementPlanner.planNextChunks(new PlacementPlanner.Snapshot(
+                local,
+                new PlacementPlanner.Path(
+                        getStripeAvailability(width, local), remoteMemory, window.getBytesPerSecond()),
+                context.environment.disk().isContended(),
+                context.settings.getLinkBytesPerSecond(),
+                session.getStoredBytes(),
+                session.getStagedBytes().get() > ledger.getStagingShareBytes() / 2,
+                context.settings.isTierOrderStrict()));
+        return new Decision(action, width, local.hasMemory());
+    }
+
+    private PlacementPlanner.Path describeLocalPath(Chunk chunk) {
+        WriteQueue queue = capacity.getWriteQueue();
+        DiskStore disk = context.environment.disk();
+        long requiredBytes =
+                chunk.getSlotBytes() + Math.max(0, localPlacementBytes.get() - queue.getPendingBytes(true));
+        OwnedFile file = chunk.getFile();
+        boolean small = file.isSealed() && file.getLength() <= 2L * context.settings.getChunkBytes();
+        // Large files leave a reserve to small ones.
+        long reserveBytes = small ? 0 : Math.min(MAX_SMALL_FILE_RESERVE_BYTES, capacity.getPoolLimitBytes() / 32);
+        boolean hasMemory = capacity.getPoolFreeBytes() - reserveBytes >= requiredBytes
+                && file.getSession().isWithinQuota(context.settings, requiredBytes);
+        long burstBytes = disk.isContended() && !small ? queue.getIdleDiskBurstBytes() : queue.getBurstBytes(true);
+        Availability availability = Availability.BACKED_UP;
+        if (capacity.getDiskFreeBytes() < requiredBytes) {
+            availability = localPlacementBytes.get() > 0 ? Availability.BACKED_UP : Availability.NO_SPACE;
+        } else if (hasMemory && burstBytes >= requiredBytes) {
+            availability = Availability.IMMEDIATE;
+        } else if (localPlacementBytes.get() < capacity.getDiskQueueLimitBytes()) {
+            availability = Availability.OPEN;
+        }
+        return new PlacementPlanner.Path(availability, hasMemory, disk.getWriteBytesPerSecond());
+    }
+
+    private Availability getStripeAvailability(int width, PlacementPlanner.Path local) {
+        boolean suspended = context.getNanos() - lastAbortNanos < ABORT_BACKOFF_NANOS;
+        if (width <= 0 || (suspended && local.availability() != Availability.NO_SPACE)) {
+            return Availability.NO_SPACE;
+        }
+        return !suspended && window.isOpen() && waitingPlacementCount.getAsInt() <= width
+                ? Availability.OPEN
+                : Availability.BACKED_UP;
+    }
+}

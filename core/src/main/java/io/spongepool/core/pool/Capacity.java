@@ -1,0 +1,149 @@
+package io.spongepool.core.pool;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The pool memory, disk space and disk time that a node's owner and holder roles share. */
+public final class Capacity {
+    /** Longer than a capacity sweep, so that a store that keeps failing leads to a refusal and not to a livelock. */
+    private static final long FAILURE_BACKOFF_NANOS = 3 * Durations.SECOND;
+
+    private static final long DISK_QUEUE_NANOS = 60 * Durations.MILLISECOND;
+    private static final long DISK_BUSY_NANOS = 200 * Durations.MILLISECOND;
+
+    private final NodeContext context;
+    private final DiskStore disk;
+    private final CachedSlots localMemory;
+    private final CachedSlots lentMemory;
+    private final ReleaseBudget budget;
+    private final WriteQueue writeQueue;
+    private final List<Consumer<Set<Long>>> writeBackFailureListeners = new ArrayList<>();
+    private long poolLimitBytes;
+    private boolean poolLimitKnown;
+    private long diskFailureNanos = Durations.NEVER;
+    private long diskSaturationNanos = Durations.NEVER;
+
+    public Capacity(NodeContext context) {
+        this.context = context;
+        disk = context.environment.disk();
+        localMemory = new CachedSlots(context, "local memory");
+        lentMemory = new CachedSlots(context, "lent memory");
+        budget = new ReleaseBudget(context.settings, disk);
+        writeQueue = new WriteQueue(context, budget);
+        disk.setListener(new DiskStore.Listener() {
+            @Override
+            public void onWriteBack(long bytes) {
+                budget.onWriteBack(bytes);
+                writeQueue.onRoomAvailable();
+            }
+
+            @Override
+            public void onWriteBackFailure(Set<Long> addresses) {
+                writeBackFailureListeners.forEach(listener -> listener.accept(addresses));
+            }
+        });
+    }
+
+    public CachedSlots getLocalMemory() {
+        return localMemory;
+    }
+
+    public CachedSlots getLentMemory() {
+        return lentMemory;
+    }
+
+    public WriteQueue getWriteQueue() {
+        return writeQueue;
+    }
+
+    /** {@code listener} receives the addresses of slots whose bytes may never reach the disk. */
+    public void addWriteBackFailureListener(Consumer<Set<Long>> listener) {
+        writeBackFailureListeners.add(listener);
+    }
+
+    public long getPoolLimitBytes() {
+        return poolLimitBytes;
+    }
+
+    /** Returns false until the first limit is set. Restored chunks are not evicted before that. */
+    public boolean isPoolLimitKnown() {
+        return poolLimitKnown;
+    }
+
+    public void setLimits(long poolBytes, long dirtyBytes) {
+        // Leaves room to add other sizes without overflow.
+        poolLimitBytes = Math.min(poolBytes, Long.MAX_VALUE / 4);
+        poolLimitKnown = true;
+        localMemory.setLimit(poolLimitBytes);
+        budget.setDirtyLimit(dirtyBytes);
+        writeQueue.startWrites();
+    }
+
+    public long getPoolFreeBytes() {
+        return Math.max(0, poolLimitBytes - localMemory.getUsedBytes() - lentMemory.getUsedBytes());
+    }
+
+    /** Returns the disk space for the node's own chunks, in memory or not. */
+    public long getDiskFreeBytes() {
+        return subtractQueuedBytes(disk.getAvailableBytes());
+    }
+
+    /** Returns the disk space for other nodes' chunks, in memory or not. */
+    public long getLendableDiskBytes() {
+        return subtractQueuedBytes(disk.getLendableBytes());
+    }
+
+    /** Returns the queued bytes that keep the disks busy without adding much latency. */
+    public long getDiskQueueLimitBytes() {
+        long bytes = Math.min(
+                Durations.getBytesIn(DISK_QUEUE_NANOS, disk.getWriteBytesPerSecond()),
+                context.settings.getStagingBytes() / 2);
+        return Math.max(4L * context.settings.getChunkBytes(), bytes);
+    }
+
+    public void recordDiskFailure() {
+        diskFailureNanos = context.getNanos();
+    }
+
+    /** Notes that local tasks need all of the disks' time, now or to read their chunks back. */
+    public void recordDiskSaturation() {
+        diskSaturationNanos = context.getNanos();
+    }
+
+    /** Returns whether other owners should prefer another node's disks. */
+    public boolean isDiskBusy() {
+        return context.getNanos() - diskSaturationNanos < DISK_BUSY_NANOS
+                || lentMemory.isEvicting()
+                || localMemory.isEvicting();
+    }
+
+    public void onTick() {
+        budget.applyTarget();
+        writeQueue.startWrites();
+        localMemory.onTick();
+        lentMemory.onTick();
+    }
+
+    public void updateGauges() {
+        context.metrics.set(Metric.POOL_LIMIT_BYTES, poolLimitBytes);
+        context.metrics.set(Metric.LOCAL_MEMORY_BYTES, localMemory.getUsedBytes());
+        context.metrics.set(Metric.LENT_BYTES, lentMemory.getUsedBytes());
+        context.metrics.set(Metric.LENT_RESIDENT_BYTES, lentMemory.getUsedBytes());
+        context.metrics.set(Metric.DISK_AVAILABLE_BYTES, getDiskFreeBytes());
+        context.metrics.set(Metric.DISK_LENDABLE_BYTES, getLendableDiskBytes());
+        context.metrics.set(Metric.DISK_WRITE_BYTES_PER_SECOND, disk.getWriteBytesPerSecond());
+        context.metrics.set(Metric.BACKING_BYTES, disk.getUnwrittenBytes());
+        context.metrics.set(Metric.BACKING_LIMIT_BYTES, budget.getTargetBytes());
+    }
+
+    private long subtractQueuedBytes(long bytes) {
+        boolean failing = context.getNanos() - diskFailureNanos < FAILURE_BACKOFF_NANOS;
+        return failing ? 0 : Math.max(0, bytes - writeQueue.getQueuedBytes());
+    }
+}
