@@ -4,6 +4,7 @@ import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.storage.memory.MemoryDirectory;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class FileKeeper {
     /** A node that is killed within this time of a removal loses its sessions. */
     private static final long INTERVAL_MILLIS = 250;
 
+    private static final int POLLS_PER_FULL_CHECK = 12;
     private static final long SETTLE_MILLIS = 30;
     private static final long STOP_TIMEOUT_MILLIS = 10_000;
 
@@ -69,23 +71,23 @@ final class FileKeeper {
                 : List.of();
     }
 
+    /** Most polls only read the modification time of the memory directory, which a removal changes. */
     private void pollFiles() {
+        File directory = memoryDirectory.getPath().toFile();
+        long checkedMillis = -1;
         try {
-            for (boolean stopped = false; !stopped; ) {
-                stopped = stopSignal.await(INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-                waitForRunningRemoval();
-                restoreAll();
+            for (long pollCount = 0; !stopSignal.await(INTERVAL_MILLIS, TimeUnit.MILLISECONDS); pollCount++) {
+                long modifiedMillis = directory.lastModified();
+                if (modifiedMillis != checkedMillis || failure != null || pollCount % POLLS_PER_FULL_CHECK == 0) {
+                    // A recursive removal would fail if files reappeared before it has ended.
+                    Thread.sleep(SETTLE_MILLIS);
+                    checkedMillis = modifiedMillis;
+                    restoreAll();
+                }
             }
+            restoreAll();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-        }
-    }
-
-    /** A recursive removal would fail if files reappeared before it has ended. */
-    private void waitForRunningRemoval() throws InterruptedException {
-        long modifiedMillis = memoryDirectory.getPath().toFile().lastModified();
-        if (Math.abs(System.currentTimeMillis() - modifiedMillis) < SETTLE_MILLIS) {
-            Thread.sleep(SETTLE_MILLIS);
         }
     }
 

@@ -133,7 +133,8 @@ final class Dial {
                         Optional.ofNullable(resolved).stream().flatMap(List::stream),
                         addressBookEnabled ? context.addressBook.getIpAddresses(address).stream() : Stream.empty())
                 .filter(ipAddress -> !attempted.contains(ipAddress))
-                .filter(ipAddress -> context.isSeed(address)
+                .filter(ipAddress -> (context.isSeed(address)
+                                && !address.equals(context.getSelf().address()))
                         || !context.localAddresses.isListeningOn(new InetSocketAddress(ipAddress, port)))
                 .min(Comparator.comparing(ipAddress -> !isTrusted(ipAddress)));
     }

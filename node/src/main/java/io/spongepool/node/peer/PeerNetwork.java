@@ -73,6 +73,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
     public void start(PeerListener listener) {
         dispatcher.setListener(listener);
         serverChannel.config().setAutoRead(true);
+        var unused = serverChannel
+                .eventLoop()
+                .scheduleWithFixedDelay(connector::dialOwnAddressIfForeign, 0, 1, TimeUnit.MINUTES);
     }
 
     /**

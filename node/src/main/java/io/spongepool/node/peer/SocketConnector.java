@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,27 @@ final class SocketConnector {
     void dialRoute(Route route, long delayNanos) {
         EventLoop eventLoop = eventLoops.next();
         eventLoop.schedule(() -> connectRoute(route, eventLoop), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /**
+     * A duplicate of the only seed would never talk to another node. So a seed whose name resolves to another host
+     * dials it, and is told about the conflict if a node there has the same address.
+     */
+    void dialOwnAddressIfForeign() {
+        String address = context.getSelf().address();
+        if (!context.isSeed(address)) {
+            return;
+        }
+        resolver.execute(() -> {
+            InetSocketAddress target = new InetSocketAddress(
+                    address.substring(0, address.lastIndexOf(':')),
+                    context.settings.bindAddress().getPort());
+            boolean foreign = !target.isUnresolved() && !context.localAddresses.isListeningOn(target);
+            Route route = foreign ? router.createRoute(address, true) : null;
+            if (route != null) {
+                dialRoute(route, 0);
+            }
+        });
     }
 
     private void connectRoute(Route route, EventLoop eventLoop) {

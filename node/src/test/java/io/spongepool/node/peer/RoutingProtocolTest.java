@@ -91,6 +91,19 @@ class RoutingProtocolTest {
     }
 
     @Test
+    void duplicateOfTheOnlySeedFindsTheOriginal() throws Exception {
+        String address = seed.node.address();
+        PeerSettings settings =
+                new PeerSettings(new InetSocketAddress("127.0.0.3", port), List.of(address), 1, 0, 0, false);
+        CompletableFuture<String> conflict = new CompletableFuture<>();
+        PeerNetwork duplicate = PeerNetwork.bind(seed.node, settings, null, allocator, seed.core);
+        resources.add(0, duplicate);
+        duplicate.setConflictHandler((conflictAddress, ipAddress) -> conflict.complete(conflictAddress));
+        duplicate.start(seed);
+        assertThat(conflict.get(30, TimeUnit.SECONDS)).isEqualTo(address);
+    }
+
+    @Test
     void givesAddressOfUnresponsiveConnectionToNewProcess() throws Exception {
         Socket stale = new Socket(seed.settings.bindAddress().getAddress(), port);
         resources.add(stale);
