@@ -47,7 +47,13 @@ final class ClusterCommandTest {
                     .isEqualTo(2);
             assertThat(root.resolve("node-0").toFile().list())
                     .containsExactlyInAnyOrder(
-                            "node.properties", "node.sock", "node.pid", "node.log", "disk", "memory");
+                            "node.properties",
+                            "node.sock",
+                            "node.sock.pipes",
+                            "node.pid",
+                            "node.log",
+                            "disk",
+                            "memory");
             Path tmpfsDirectory = root.resolve("node-0/memory").toRealPath().getParent();
             long pausedProcessId = cluster.getNode(1).getProcessId();
             cluster.getNode(1).pause();

@@ -7,6 +7,7 @@ import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class AppendPipeline extends BufferHolder {
     private static final int INITIAL_BUFFER_BYTES = 64 << 10;
 
+    private static final int MIN_SOURCE_CRC_BYTES = 512;
+
     private final CRC32 crc = new CRC32();
     private final UnacknowledgedAppends appends;
     private final @Nullable OutputStream overflow;
 
     /** Changed under both locks. */
     private @Nullable TransferBuffer buffer;
+
+    /** A reference to the submitted first mebibyte, while the file may still be small enough for the cache. */
+    private @Nullable TransferBuffer headBuffer;
 
     /** The buffer, positioned at the next byte and limited to the current block's payload. */
     private ByteBuffer view = NO_BYTES;
@@ -53,6 +59,21 @@ final class AppendPipeline extends BufferHolder {
             checkWritable();
         }
         return overflowing ? null : view;
+    }
+
+    /** Puts {@code count} bytes in the buffer of {@link #awaitSpace}. */
+    void putBytes(byte[] array, int index, int count) {
+        if (count == 1) {
+            view.put(array[index]);
+            return;
+        }
+        // The source is in the CPU cache, whereas a read of the target would wait for the copy's cache misses.
+        if (count >= MIN_SOURCE_CRC_BYTES) {
+            updateCrc();
+            crc.update(array, index, count);
+            uncheckedIndex += count;
+        }
+        view.put(array, index, count);
     }
 
     /** Accounts for the bytes that were put in the buffer of {@link #awaitSpace}. */
@@ -129,7 +150,9 @@ final class AppendPipeline extends BufferHolder {
 
     @Override
     int getHeldBytes() {
-        return appends.getRefusedBytes() + (buffer == null ? 0 : buffer.getCapacity());
+        return appends.getRefusedBytes()
+                + (buffer == null ? 0 : buffer.getCapacity())
+                + (headBuffer == null ? 0 : headBuffer.getCapacity());
     }
 
     @Override
@@ -159,7 +182,13 @@ final class AppendPipeline extends BufferHolder {
             if (bufferOffset == 0 && buffer != null && enlargeFirstBuffer(buffer, shareBytes, callBytes)) {
                 return;
             }
+            TransferBuffer head = bufferOffset == 0
+                            && view.position() == ProtocolLimits.SEGMENT_BYTES
+                            && BlockFormat.toPosition(view.position()) + callBytes <= SmallFileCache.MAX_FILE_BYTES
+                    ? requireNonNull(buffer).retain()
+                    : null;
             submitBuffer(0);
+            headBuffer = head;
             connection.sendBatch();
             while (session.isAppendWindowFull()) {
                 connection.awaitProgress();
@@ -182,10 +211,11 @@ final class AppendPipeline extends BufferHolder {
     /** Keeps a small file in one buffer, which the cache can take. */
     private boolean enlargeFirstBuffer(TransferBuffer first, int shareBytes, int callBytes) {
         int length = view.position();
-        int bytes = Math.min(SmallFileCache.MAX_FILE_BYTES, chooseBufferBytes(4L * length, shareBytes, 0));
-        TransferBuffer larger = bytes > length && length + (long) callBytes <= SmallFileCache.MAX_FILE_BYTES
-                ? memory.allocateBuffer(session.appendPool, bytes)
-                : null;
+        int bytes = chooseBufferBytes(Math.max(4L * length, 2L * callBytes), shareBytes, 0);
+        TransferBuffer larger =
+                bytes > length && BlockFormat.toPosition(length) + callBytes <= SmallFileCache.MAX_FILE_BYTES
+                        ? memory.allocateBuffer(session.appendPool, bytes)
+                        : null;
         if (larger == null) {
             return false;
         }
@@ -216,28 +246,40 @@ final class AppendPipeline extends BufferHolder {
         uncheckedIndex = 0;
     }
 
-    /** Adds the unchecked bytes to the CRC, and returns the checksum of the current block so far. */
-    private int updateChecksum() {
-        int endIndex = view.position();
-        if (uncheckedIndex < endIndex) {
-            view.limit(endIndex).position(uncheckedIndex);
+    private void updateCrc() {
+        if (uncheckedIndex < view.position()) {
+            int limit = view.limit();
+            view.limit(view.position()).position(uncheckedIndex);
             crc.update(view);
-            uncheckedIndex = endIndex;
+            view.limit(limit);
+            uncheckedIndex = view.position();
         }
-        return session.blockFormat.computeChecksum(crc, file.id, bufferOffset + endIndex);
     }
 
-    /** Hands a file that the node has not seen to the cache and sends it, or returns false. */
+    /** Returns the checksum of the current block so far. */
+    private int updateChecksum() {
+        updateCrc();
+        return session.blockFormat.computeChecksum(crc, file.id, bufferOffset + view.position());
+    }
+
+    /** Hands a file whose bytes are all here to the cache and sends the rest, or returns false. */
     private boolean sealInBackground() {
         int length = view.position();
-        if (bufferOffset > 0 || buffer == null || length == 0 || length > SmallFileCache.MAX_FILE_BYTES) {
+        if ((bufferOffset > 0 && headBuffer == null)
+                || buffer == null
+                || length == 0
+                || file.length() > SmallFileCache.MAX_FILE_BYTES) {
             return false;
         }
         memory.lock.lock();
         try {
             buffer.trimCapacity(length);
             // After a refusal, the caller should learn of the next one.
-            if (session.refused || !file.isUsable() || !memory.cache.addFile(file, buffer)) {
+            if (session.refused
+                    || appends.getFailure() != null
+                    || !file.isUsable()
+                    || !memory.cache.addFile(
+                            file, headBuffer == null ? Arrays.asList(buffer) : Arrays.asList(headBuffer, buffer))) {
                 return false;
             }
             submitBuffer(FrameHeader.SEAL);
@@ -267,6 +309,10 @@ final class AppendPipeline extends BufferHolder {
         buffer = null;
         view = NO_BYTES;
         uncheckedIndex = 0;
+        if (headBuffer != null) {
+            headBuffer.release();
+            headBuffer = null;
+        }
         if (bytes != null && (length == 0 || !file.isUsable())) {
             bytes.release();
             bytes = null;

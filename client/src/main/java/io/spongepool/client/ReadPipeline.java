@@ -21,6 +21,7 @@ final class ReadPipeline extends BufferHolder {
 
     private final CRC32 crc = new CRC32();
     private final long endOffset;
+    private final boolean alone;
 
     /** Consecutive ranges that start at block boundaries. This and the next fields are guarded by the memory's lock. */
     private final Deque<ReadRequest> reads = new ArrayDeque<>(4);
@@ -40,9 +41,10 @@ final class ReadPipeline extends BufferHolder {
     private ByteBuffer view = NO_BYTES;
     private long verifiedOffset = -1;
 
-    /** Hold the memory's lock. */
-    ReadPipeline(SpillFile file) {
+    /** Hold the memory's lock. {@code alone} says that the task reads one file after another. */
+    ReadPipeline(SpillFile file, boolean alone) {
         super(file);
+        this.alone = alone;
         endOffset = file.endOffset.get();
         if (endOffset > 0) {
             memory.addHolder(this);
@@ -77,17 +79,21 @@ final class ReadPipeline extends BufferHolder {
 
     /** Requests the following ranges up to the stream's share, and returns false if memory has run out. */
     boolean submitReadAhead() {
-        if (file.cachedContents != null || !file.isUsable()) {
+        if (!file.cachedContents.isEmpty() || !file.isUsable()) {
             return true;
         }
         int targetBytes = computeTargetBytes();
         int rangeBytes = computeRangeBytes(targetBytes);
         int aheadBytes = Math.max(
-                Math.max(rangeBytes, targetBytes - rangeBytes), Math.min(lastCallBytes, MAX_READ_BYTES) & -PAGE_BYTES);
+                Math.max(rangeBytes, targetBytes - rangeBytes),
+                runEndOffset == 0 ? session.firstCallBytes : Math.min(lastCallBytes, MAX_READ_BYTES) & -PAGE_BYTES);
+        // Each run that a merge has yet to open will need a page.
+        long maxReadBytes = memory.limitBytes * 3L / 4
+                - Math.min(memory.limitBytes / 4, (long) session.unreadFiles.getCount() * PAGE_BYTES);
         for (long offset = getNextOffset(runEndOffset);
                 offset < endOffset && offset - runEndOffset < aheadBytes;
                 offset = getNextOffset(offset)) {
-            if (memory.readBytes + rangeBytes > memory.limitBytes / 4 * 3 || !trySubmitRead(offset, rangeBytes, 0)) {
+            if (memory.readBytes + rangeBytes > maxReadBytes || !trySubmitRead(offset, rangeBytes, 0)) {
                 return false;
             }
         }
@@ -115,6 +121,8 @@ final class ReadPipeline extends BufferHolder {
         memory.lock.lock();
         try {
             memory.addHolder(this);
+            session.firstCallBytes =
+                    blockOffset == 0 ? (int) Math.min(callEndOffset, MAX_READ_BYTES) : session.firstCallBytes;
             lastCallBytes =
                     blockOffset == runEndOffset ? Math.max(callBytes, lastCallBytes - lastCallBytes / 16) : callBytes;
             while (true) {
@@ -149,10 +157,11 @@ final class ReadPipeline extends BufferHolder {
     }
 
     private void submitFirstRead(long blockOffset, long callEndOffset, boolean verify) throws IOException {
-        if (file.cachedContents != null && (!verify || memory.cache.isPinned(file))) {
-            ReadRequest read =
-                    addRead(0, (int) endOffset, file.cachedContents.retain(), verify ? FrameHeader.VERIFY : 0);
-            read.complete = true;
+        if (!file.cachedContents.isEmpty() && (!verify || memory.cache.isPinned(file))) {
+            long offset = blockOffset & -ProtocolLimits.SEGMENT_BYTES;
+            TransferBuffer contents = file.cachedContents.get((int) (offset / ProtocolLimits.SEGMENT_BYTES));
+            addRead(offset, limitLength(offset, endOffset), contents.retain(), verify ? FrameHeader.VERIFY : 0)
+                    .complete = true;
             return;
         }
         if (blockOffset < runOffset || blockOffset > runEndOffset) {
@@ -174,7 +183,7 @@ final class ReadPipeline extends BufferHolder {
 
     /** Requests the rest of the call, and read-ahead for this and other streams if the access is sequential. */
     private void submitFollowingReads(ReadRequest first, long callEndOffset) {
-        if (runEndOffset < endOffset && (first.flags & FrameHeader.VERIFY) == 0) {
+        if (runEndOffset < endOffset && file.cachedContents.isEmpty() && (first.flags & FrameHeader.VERIFY) == 0) {
             int rangeBytes = computeRangeBytes(Math.max(computeTargetBytes(), memory.getShareBytes(0)));
             long limitOffset = Math.min(callEndOffset, runOffset + INITIAL_READ_AHEAD_BYTES);
             long offset = getNextOffset(0);
@@ -199,7 +208,7 @@ final class ReadPipeline extends BufferHolder {
                 : Math.min(
                         INITIAL_READ_AHEAD_BYTES,
                         Math.max(
-                                memory.getShareBytes(session.unreadFileCount),
+                                memory.getShareBytes(alone ? 0 : session.unreadFiles.getCount()),
                                 INITIAL_READ_AHEAD_BYTES / memory.getHolderCount() / memory.getHolderCount()));
         long earnedBytes = initialBytes + 2 * (runOffset - runStartOffset);
         return (int) Math.min(Math.min(MAX_READ_AHEAD_BYTES, memory.getShareBytes(0)), earnedBytes);
@@ -244,11 +253,12 @@ final class ReadPipeline extends BufferHolder {
     private boolean verifyBlock(ReadRequest read, long blockOffset) {
         int index = (int) (blockOffset - read.offset);
         int endIndex = Math.min(index + BlockFormat.PAYLOAD_BYTES, read.length);
-        view.clear();
-        int expected = endIndex - index == BlockFormat.PAYLOAD_BYTES ? view.getInt(endIndex) : file.tailChecksum;
         view.limit(endIndex).position(index);
         crc.reset();
         crc.update(view);
+        view.limit(view.capacity());
+        int expected = endIndex - index == BlockFormat.PAYLOAD_BYTES ? view.getInt(endIndex) : file.tailChecksum;
+        view.limit(endIndex);
         boolean valid = session.blockFormat.computeChecksum(crc, file.id, blockOffset) == expected;
         verifiedOffset = valid ? blockOffset : -1;
         return valid;

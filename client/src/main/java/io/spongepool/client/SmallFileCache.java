@@ -1,6 +1,7 @@
 package io.spongepool.client;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,8 +14,7 @@ import java.util.concurrent.TimeUnit;
  * lives as long as the session, so this is as durable as an acknowledgment. Guarded by the memory's lock.
  */
 final class SmallFileCache {
-    /** For a longer file, sending its start early gains more than the wait for its end costs. */
-    static final int MAX_FILE_BYTES = 512 << 10;
+    static final int MAX_FILE_BYTES = 1 << 20;
 
     private final int limitBytes;
     private final Set<SpillFile> pinnedFiles = new HashSet<>();
@@ -30,14 +30,17 @@ final class SmallFileCache {
     }
 
     /** Pins {@code contents} as those of {@code file}, and returns false if the cache is full of pinned files. */
-    boolean addFile(SpillFile file, TransferBuffer contents) {
-        while (usedBytes + contents.getCapacity() > limitBytes) {
+    boolean addFile(SpillFile file, List<TransferBuffer> contents) {
+        while (usedBytes + sumCapacities(contents) > limitBytes) {
             if (!evictFile()) {
                 return false;
             }
         }
-        file.cachedContents = contents.retain();
-        usedBytes += contents.getCapacity();
+        for (TransferBuffer buffer : contents) {
+            buffer.retain();
+        }
+        file.cachedContents = contents;
+        usedBytes += sumCapacities(contents);
         pinnedFiles.add(file);
         lastAdditionNanos = System.nanoTime();
         return true;
@@ -70,14 +73,24 @@ final class SmallFileCache {
     }
 
     void removeFile(SpillFile file) {
-        TransferBuffer contents = file.cachedContents;
-        if (contents != null) {
-            file.cachedContents = null;
+        List<TransferBuffer> contents = file.cachedContents;
+        if (!contents.isEmpty()) {
+            file.cachedContents = Collections.emptyList();
             pinnedFiles.remove(file);
             acknowledgedFiles.remove(file);
-            usedBytes -= contents.getCapacity();
-            contents.release();
+            usedBytes -= sumCapacities(contents);
+            for (TransferBuffer buffer : contents) {
+                buffer.release();
+            }
         }
+    }
+
+    private static int sumCapacities(List<TransferBuffer> buffers) {
+        int bytes = 0;
+        for (TransferBuffer buffer : buffers) {
+            bytes += buffer.getCapacity();
+        }
+        return bytes;
     }
 
     void removeFiles(SpillSession session) {

@@ -4,6 +4,7 @@ import io.spongepool.protocol.MessageType;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -39,11 +40,8 @@ public final class SpillFile {
     /** The checksum of the partial block at the acknowledged length. */
     int tailChecksum;
 
-    /** The stored bytes, while {@link SmallFileCache} has them. */
-    @Nullable
-    TransferBuffer cachedContents;
-
-    private boolean unread;
+    /** The stored bytes, one buffer for each started mebibyte, while {@link SmallFileCache} has them. */
+    List<TransferBuffer> cachedContents = Collections.emptyList();
 
     SpillFile(SpillSession session, long id) {
         this.session = session;
@@ -93,7 +91,7 @@ public final class SpillFile {
                 return;
             }
             state = State.DELETED;
-            setUnread(false);
+            session.unreadFiles.removeFile(this);
             session.memory.cache.removeFile(this);
             streams = new ArrayList<>(holders);
             if (!streams.isEmpty()) {
@@ -103,7 +101,7 @@ public final class SpillFile {
                 Request request = new Request(MessageType.DELETE);
                 request.fileId = id;
                 session.connection.submitRequest(request);
-                if (endOffset.get() > SmallFileCache.MAX_FILE_BYTES) {
+                if (length() > SmallFileCache.MAX_FILE_BYTES) {
                     session.connection.sendNow();
                 } else {
                     session.connection.sendBatch();
@@ -127,7 +125,7 @@ public final class SpillFile {
         try {
             if (state == State.WRITING) {
                 state = whole ? State.SEALED : State.TRUNCATED;
-                setUnread(true);
+                session.unreadFiles.addFile(this);
             }
         } finally {
             session.lock.unlock();
@@ -172,15 +170,9 @@ public final class SpillFile {
             if (state != State.SEALED && state != State.TRUNCATED) {
                 throw new IOException("Cannot read " + this + ": it is not sealed; close its output stream first");
             }
-            setUnread(false);
-            return new SpillInputStream(new ReadPipeline(this));
+            return new SpillInputStream(session.unreadFiles.openReader(this));
         } finally {
             session.lock.unlock();
         }
-    }
-
-    private void setUnread(boolean value) {
-        session.unreadFileCount += (value ? 1 : 0) - (unread ? 1 : 0);
-        unread = value;
     }
 }

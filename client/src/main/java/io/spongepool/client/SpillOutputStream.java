@@ -99,10 +99,8 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
                 if (array == null) {
                     requireNonNull(buffer).limit(index + count);
                     target.put(buffer);
-                } else if (count == 1) {
-                    target.put(array[index]);
                 } else {
-                    target.put(array, index, count);
+                    pipeline.putBytes(array, index, count);
                 }
                 pipeline.commitBytes();
                 index += count;

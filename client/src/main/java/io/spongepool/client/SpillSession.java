@@ -39,13 +39,14 @@ public final class SpillSession implements Closeable {
     final SharedSegmentPool appendPool;
     final SharedSegmentPool readPool;
     final ReadAheadQueue readAhead = new ReadAheadQueue();
+    final UnreadFiles unreadFiles = new UnreadFiles(this);
     final AtomicLong readBytes = new AtomicLong();
     long acknowledgedBytes;
     long transferredBytes;
     int pendingAppendBytes;
 
-    /** Sealed files that have had no reader yet. */
-    int unreadFileCount;
+    /** The length of the last call that read a file's first bytes. */
+    int firstCallBytes;
 
     /** Whether the node has refused the last append. */
     boolean refused;

@@ -70,7 +70,8 @@ final class UnacknowledgedAppends {
             RequestQueue.completeRequest(request, firstFailure);
         } else {
             file.submitted = true;
-            if (request.cached) {
+            if (!file.cachedContents.isEmpty()) {
+                // The file is complete, whatever the reply.
                 recordAcknowledgment(request);
             }
             session.submitTransfer(request);
@@ -144,9 +145,6 @@ final class UnacknowledgedAppends {
     private final class AppendRequest extends Request implements Comparable<AppendRequest> {
         final int endChecksum;
 
-        /** Whether the cache has the file, which is then complete whatever the reply. */
-        final boolean cached = file.cachedContents != null;
-
         AppendRequest(long offset, @Nullable TransferBuffer buffer, int length, int flags, int endChecksum) {
             super(MessageType.APPEND);
             this.fileId = file.id;
@@ -170,10 +168,12 @@ final class UnacknowledgedAppends {
             if (failure == null) {
                 session.refused &= length == 0;
                 recordAcknowledgment(this);
-                memory.cache.unpinFile(file);
+                if ((flags & FrameHeader.SEAL) != 0) {
+                    memory.cache.unpinFile(file);
+                }
             } else if (firstFailure == null) {
                 session.refused |= failure.code == ErrorCode.NO_SPACE;
-                firstFailure = cached ? null : failure;
+                firstFailure = file.cachedContents.isEmpty() ? failure : null;
             }
             if (buffer != null && failure != null && hasRefusedBytes() && file.isUsable()) {
                 refusedAppends.add(this);

@@ -40,9 +40,11 @@ final class RawConnection implements Closeable {
 
     /** Sends a header for the start of file 1. */
     void sendHeader(MessageType type, int flags, int bodyLength, int length) throws IOException {
-        sendBytes(new FrameHeader(type, flags, bodyLength, 1, 1, 0, length, 0)
-                .encode(ByteBuffer.allocate(FrameHeader.BYTES))
-                .flip());
+        sendHeader(new FrameHeader(type, flags, bodyLength, 1, 1, 0, length, 0));
+    }
+
+    void sendHeader(FrameHeader header) throws IOException {
+        sendBytes(header.encode(ByteBuffer.allocate(FrameHeader.BYTES)).flip());
     }
 
     void sendIdentity(MessageType type, SessionId id, long token) throws IOException {

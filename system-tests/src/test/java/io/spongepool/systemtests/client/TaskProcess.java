@@ -9,11 +9,19 @@ import io.spongepool.node.cluster.os.Commands;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** Tasks that need their own JVM. Arguments: the node's socket and the name of the task. */
 final class TaskProcess {
@@ -45,6 +53,7 @@ final class TaskProcess {
         try (SpillSession session = SpillSession.open(socket, arguments[1])) {
             switch (arguments[1]) {
                 case "merge" -> mergeRuns(session);
+                case "sessions" -> mergeInSessions(socket);
                 case "hold" -> holdFile(session);
                 case "reclaim" -> {
                     try (AdminClient admin = AdminClient.open(socket)) {
@@ -88,6 +97,43 @@ final class TaskProcess {
             for (int seed = 0; seed < inputs.size(); seed++) {
                 TestFiles.verifyNextBytes(inputs.get(seed), seed, recordBytes);
             }
+        }
+    }
+
+    /** Merges in many sessions at once, and throws if the JVM's off-heap buffers exceed the client's limit. */
+    private static void mergeInSessions(Path socket) {
+        // The limit is two thirds of the heap, and the JDK has a few buffers for each thread.
+        long limitBytes = Runtime.getRuntime().maxMemory() * 2 / 3 + 3 * TestFiles.MIB;
+        ExecutorService executor = Executors.newCachedThreadPool();
+        CompletableFuture<?> result = CompletableFuture.allOf(IntStream.range(0, 12)
+                .mapToObj(index -> CompletableFuture.runAsync(() -> mergeInSession(socket), executor))
+                .toArray(CompletableFuture[]::new));
+        executor.shutdown();
+        List<BufferPoolMXBean> pools = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class);
+        for (; !result.isDone(); LockSupport.parkNanos(1_000_000)) {
+            long usedBytes =
+                    pools.stream().mapToLong(BufferPoolMXBean::getMemoryUsed).sum();
+            if (usedBytes > limitBytes) {
+                throw new AssertionError("Off-heap buffers have " + usedBytes + " bytes; the limit is " + limitBytes);
+            }
+        }
+        result.join();
+    }
+
+    private static void mergeInSession(Path socket) {
+        try (SpillSession session = SpillSession.open(socket, "merge")) {
+            List<SpillInputStream> inputs = new ArrayList<>();
+            for (int seed = 0; seed < 20; seed++) {
+                inputs.add(TestFiles.writeFile(session, seed, 2_000_000).openInputStream());
+            }
+            try (SpillOutputStream output = session.createFile().openOutputStream()) {
+                for (int step = 0; step < 40 * inputs.size(); step++) {
+                    TestFiles.verifyNextBytes(inputs.get(step % inputs.size()), step % inputs.size(), 50_000);
+                    output.write(new byte[20_000]);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
