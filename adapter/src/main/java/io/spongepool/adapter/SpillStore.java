@@ -4,6 +4,7 @@ import io.spongepool.client.SpillFile;
 import io.spongepool.client.SpillSession;
 import io.spongepool.client.SpillStatistics;
 import io.spongepool.protocol.Tier;
+import io.spongepool.protocol.TierBytes;
 import java.io.IOException;
 import java.nio.file.Paths;
 import java.util.EnumMap;
@@ -37,11 +38,14 @@ public final class SpillStore implements AutoCloseable {
     private final AtomicBoolean hasFallenBack = new AtomicBoolean();
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong sealedFileCount = new AtomicLong();
+    private final AtomicLong heapBytes = new AtomicLong();
+    private final HeapBudget heapBudget = new HeapBudget();
     private final Set<LocalTail> localTails = ConcurrentHashMap.newKeySet();
     private final Map<SpillCounter, Long> publishedCounters = new EnumMap<>(SpillCounter.class);
     private @Nullable OpenListener openListener;
     private @Nullable String bypassReason;
     private @Nullable SpillSession session;
+    private boolean allowsHeapFiles;
     private volatile boolean isClosed;
 
     /** Prepares an engine for files in Spongepool. */
@@ -67,6 +71,14 @@ public final class SpillStore implements AutoCloseable {
 
     public synchronized void setOpenListener(OpenListener listener) {
         openListener = listener;
+    }
+
+    /**
+     * Keeps files in the heap, and opens no session, while they total at most 4 MiB. They count as local memory. For
+     * engines whose tasks may last only milliseconds.
+     */
+    public synchronized void allowHeapFiles() {
+        allowsHeapFiles = true;
     }
 
     public FailureRecord getFailureRecord() {
@@ -97,15 +109,12 @@ public final class SpillStore implements AutoCloseable {
 
     /** Returns a file that starts in Spongepool if it can, and otherwise in the file that {@code allocator} names. */
     public synchronized StoredFile createFile(String name, LocalFileAllocator allocator) {
-        SpillFile head = null;
-        if (tryOpen() && session != null && !hasFallenBack.get()) {
-            try {
-                head = session.createFile();
-            } catch (IOException e) {
-                switchToLocalDisk(e.toString());
-            }
-        }
-        return new StoredFile(this, name, head, new LocalTail(this, name, allocator));
+        boolean startsInHeap =
+                allowsHeapFiles && session == null && bypassReason == null && !hasFallenBack.get() && !isClosed;
+        LocalTail tail = new LocalTail(this, name, allocator);
+        return startsInHeap
+                ? new StoredFile(this, name, new HeapContent(heapBudget), null, tail)
+                : new StoredFile(this, name, null, createHead(), tail);
     }
 
     /** Sends all later files to local disk, counts the attempt in {@code FALLBACK_TASKS} and warns once. */
@@ -124,10 +133,10 @@ public final class SpillStore implements AutoCloseable {
     /** Passes each counter's change since the previous call to {@code sink}. Call it again after {@link #close}. */
     public synchronized void publishCounters(SpillCounter.Sink sink) {
         publishCounter(sink, SpillCounter.FALLBACK_TASKS, hasFallenBack.get() ? 1 : 0);
-        if (session == null) {
+        if (session == null && sealedFileCount.get() == 0) {
             return;
         }
-        SpillStatistics statistics = session.getStatistics();
+        SpillStatistics statistics = fetchStatistics();
         publishCounter(
                 sink, SpillCounter.SPILLED_BYTES, statistics.writtenBytes().getTotal());
         for (Tier tier : Tier.values()) {
@@ -155,10 +164,28 @@ public final class SpillStore implements AutoCloseable {
         }
         isClosed = true;
         closeSession();
+        heapBudget.close();
         for (LocalTail tail : localTails) {
             tail.delete();
         }
         return describeTotals();
+    }
+
+    /** Returns null if the file must go to local disk. */
+    synchronized @Nullable SpillFile createHead() {
+        if (tryOpen() && session != null && !hasFallenBack.get()) {
+            try {
+                return session.createFile();
+            } catch (IOException e) {
+                switchToLocalDisk(e.toString());
+            }
+        }
+        return null;
+    }
+
+    void recordHeapFile(long length) {
+        heapBytes.addAndGet(length);
+        recordSealedFile(length);
     }
 
     boolean isClosed() {
@@ -178,15 +205,30 @@ public final class SpillStore implements AutoCloseable {
         localTails.remove(tail);
     }
 
-    /** Returns the log line with the attempt's totals, or nothing if it has opened no session. */
+    /** Returns the log line with the attempt's totals, or nothing if it has stored no file. */
     private Optional<String> describeTotals() {
-        if (session == null) {
+        if (session == null && sealedFileCount.get() == 0) {
             return Optional.empty();
         }
-        SpillStatistics statistics = session.getStatistics();
+        SpillStatistics statistics = fetchStatistics();
         return Optional.of(taskName + " spilled " + sealedBytes + " bytes in " + sealedFileCount
                 + " files to Spongepool and was blocked for " + TimeUnit.NANOSECONDS.toMillis(statistics.blockedNanos())
-                + " ms; " + statistics.writtenBytes());
+                + " ms; " + statistics.writtenBytes()
+                + (heapBytes.get() == 0 ? "" : "; " + heapBytes + " bytes stayed in the heap"));
+    }
+
+    private SpillStatistics fetchStatistics() {
+        SpillStatistics statistics =
+                session == null ? new SpillStatistics(TierBytes.ZERO, 0, 0) : session.getStatistics();
+        TierBytes stored = statistics.writtenBytes();
+        return new SpillStatistics(
+                new TierBytes(
+                        stored.localMemory() + heapBytes.get(),
+                        stored.remoteMemory(),
+                        stored.localDisk(),
+                        stored.remoteDisk()),
+                statistics.readBytes(),
+                statistics.blockedNanos());
     }
 
     private void openSession() {

@@ -85,6 +85,9 @@ public final class DeferredFile extends File {
 
         /** Leaves the file on local disk if Spongepool is unavailable or the copy fails. */
         private void migrateContent() throws IOException {
+            if (!store.tryOpen()) {
+                return;
+            }
             // The path differs, because deleting a RedirectedFile also deletes the local file at its path.
             RedirectedFile redirected = RedirectedFile.tryCreate(
                             store, new File(getPath() + ".migrated"), ReadFailureType.IO_EXCEPTION)

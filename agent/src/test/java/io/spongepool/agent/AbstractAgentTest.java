@@ -180,9 +180,12 @@ public abstract class AbstractAgentTest {
         long loggedBytes = job.findLogLines(" files to Spongepool").stream()
                 .mapToLong(line -> Long.parseLong(line.replaceFirst(".* spilled (\\d+) bytes .*", "$1")))
                 .sum();
+        long sentBytes = loggedBytes
+                - job.findLogLines(" bytes stayed in the heap").stream()
+                        .mapToLong(line -> Long.parseLong(line.replaceFirst(".* (\\d+) bytes stayed .*", "$1")))
+                        .sum();
         // The node also counts the client's checksums, which add just under 0.1%.
-        assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL"))
-                .isBetween(loggedBytes, loggedBytes + loggedBytes / 1000);
+        assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isBetween(sentBytes, sentBytes + sentBytes / 1000);
         return loggedBytes;
     }
 

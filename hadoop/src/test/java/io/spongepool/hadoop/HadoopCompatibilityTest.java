@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -19,6 +20,7 @@ import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.hadoop.examples.WordCount;
+import org.apache.hadoop.util.ClassUtil;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,11 +61,12 @@ class HadoopCompatibilityTest {
     private void verifyWordCount(String hadoopVersion, int javaVersion) throws Exception {
         Fixtures.assumeUserNamespaces();
         Path javaHome = TestJdks.getHome(javaVersion);
-        List<String> jars = MavenArtifacts.resolveJars(
+        List<String> jars = new ArrayList<>(MavenArtifacts.resolveJars(
                 directory,
                 "org.apache.hadoop:hadoop-common:" + hadoopVersion,
-                "org.apache.hadoop:hadoop-minicluster:" + hadoopVersion,
-                "org.apache.hadoop:hadoop-mapreduce-examples:" + hadoopVersion);
+                "org.apache.hadoop:hadoop-minicluster:" + hadoopVersion));
+        // Not every release publishes its examples.
+        jars.add(ClassUtil.findContainingJar(WordCount.class));
         Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 16_000, 12_000, 1500, 1500, 1500);
         Path output = directory.resolve("output");
         try (LocalCluster cluster = Fixtures.configureCluster(directory).start();

@@ -26,12 +26,12 @@ import org.apache.hadoop.mapreduce.TaskType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs on Hadoop's local runner, each in its own JVM, against real node processes. */
 class LocalJobTest {
@@ -300,9 +300,18 @@ class LocalJobTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void continuesAttemptsWhenTheClusterIsFull(boolean isEncrypted) throws Exception {
+    @Test
+    void continuesAttemptsWhenTheClusterIsFull() throws Exception {
+        verifyJobOnFullCluster(false);
+    }
+
+    @Test
+    @Tag("long")
+    void continuesEncryptedRunsWhenTheClusterIsFull() throws Exception {
+        verifyJobOnFullCluster(true);
+    }
+
+    private void verifyJobOnFullCluster(boolean isEncrypted) throws Exception {
         try (LocalCluster cluster = startSmallCluster()) {
             HadoopProcess job = runJob(
                     REDUCE_PLUGIN,

@@ -17,5 +17,6 @@ final class TaskState {
                 + context.stageAttemptNumber() + " partition " + context.partitionId() + " TID "
                 + context.taskAttemptId();
         store = new SpillStore(SparkAgent.getSocket(), taskName, context.attemptNumber());
+        store.allowHeapFiles();
     }
 }
