@@ -34,7 +34,8 @@ final class ComponentSettings {
         return new PeerSettings(
                 config.resolvePeerAddress(),
                 config.getSeeds(),
-                config.find(Settings.NETWORK_THREADS).orElse(0),
+                config.find(Settings.NETWORK_THREADS)
+                        .orElse(PeerSettings.getDefaultThreadCount(config.getLinkBytesPerSecond())),
                 config.find(Settings.NETWORK_SEND_RATE).orElse(0L),
                 config.find(Settings.NETWORK_RECEIVE_RATE).orElse(0L),
                 config.get(Settings.NETWORK_COMPRESSION));

@@ -195,7 +195,7 @@ public final class Settings {
             "network.threads",
             AUTO,
             createIntegerParser(1, 64),
-            "The threads for traffic between nodes, from 1 to 64. `auto` scales with the core count.");
+            "The threads for traffic between nodes, from 1 to 64. `auto` scales with the link rate and the core count.");
     public static final Setting<Long> NETWORK_LINK_RATE = defineSetting(
             "network.link-rate",
             AUTO,

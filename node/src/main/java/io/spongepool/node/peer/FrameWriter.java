@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
 import io.spongepool.core.status.Metric;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class FrameWriter {
-    /** Up to this length a copy is cheaper than a separate TLS record. */
-    private static final int MAX_COPIED_PAYLOAD_BYTES = 2048;
-
-    private static final int MAX_BATCH_BYTES = 8192;
+    /** Up to this length a copy is cheaper than a separate record. */
+    private static final int MAX_COPIED_PAYLOAD_BYTES = 32 << 10;
 
     /** Bounds one turn, so that the other connections of the event loop get theirs. */
     private static final int MAX_TURN_BYTES = 2 << 20;
@@ -94,7 +94,7 @@ final class FrameWriter {
         int flushedBytes = 0;
         long delayNanos = 0;
         while (true) {
-            ByteBuf output = unsentPayload == null ? takeBatch() : takeSlice(unsentPayload, sliceBytes);
+            ByteBuf output = unsentPayload == null ? takeBatch(sliceBytes / 2) : takeSlice(unsentPayload, sliceBytes);
             if (output == null) {
                 writePendingGoodbye();
                 break;
@@ -133,21 +133,32 @@ final class FrameWriter {
         }
     }
 
-    /** Concatenates queued frames up to the start of the first large payload. */
-    private @Nullable ByteBuf takeBatch() {
-        Frame frame = pollFrame();
-        if (frame == null) {
-            return null;
+    /** Concatenates queued frames until they reach {@code minBytes} or the start of the first large payload. */
+    private @Nullable ByteBuf takeBatch(int minBytes) {
+        List<Frame> frames = new ArrayList<>();
+        try {
+            int length = 0;
+            for (Frame queued = pollFrame(); queued != null; queued = length < minBytes ? pollFrame() : null) {
+                int originalBytes = queued.getLength();
+                Frame frame = compressor.compressIfProfitable(queued);
+                context.getCounter(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL).add(originalBytes - frame.getLength());
+                frames.add(frame);
+                length += frame.getLength();
+                if (frame.payload().readableBytes() > MAX_COPIED_PAYLOAD_BYTES) {
+                    length -= frame.payload().readableBytes();
+                    break;
+                }
+            }
+            if (frames.isEmpty()) {
+                return null;
+            }
+            ByteBuf output = context.allocator.directBuffer(length);
+            frames.forEach(frame -> appendFrame(frame, output));
+            frames.clear();
+            return output;
+        } finally {
+            frames.forEach(Frame::release);
         }
-        ByteBuf output = context.allocator.directBuffer(frame.body().readableBytes() + 256);
-        while (frame != null) {
-            int originalBytes = frame.getLength();
-            frame = compressor.compressIfProfitable(frame);
-            context.getCounter(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL).add(originalBytes - frame.getLength());
-            appendFrame(frame, output);
-            frame = unsentPayload == null && output.readableBytes() < MAX_BATCH_BYTES ? pollFrame() : null;
-        }
-        return output;
     }
 
     /** Returns the next queued frame that the peer's protocol version supports. */

@@ -58,9 +58,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
             Executor core)
             throws IOException {
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
-                settings.resolveThreadCount(),
-                new DefaultThreadFactory("spongepool-peer", true),
-                EpollIoHandler.newFactory());
+                settings.threadCount(), new DefaultThreadFactory("spongepool-peer", true), EpollIoHandler.newFactory());
         try {
             return new PeerNetwork(new PeerContext(self, settings, allocator), credentials, eventLoops, core);
         } catch (IOException | RuntimeException e) {

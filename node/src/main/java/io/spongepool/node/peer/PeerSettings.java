@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param bindAddress the listening address
  * @param seeds the only addresses that may be aliases; their nodes also answer address lookups
- * @param threadCount the number of event loops, or 0 to derive it from the processor count
+ * @param threadCount the number of event loops
  * @param sendBytesPerSecond the cap on all connections together, or 0 for none
  * @param receiveBytesPerSecond the cap on all connections together, or 0 for none
  * @param compression whether a link-bound connection may compress the payloads that it sends
@@ -20,9 +20,12 @@ public record PeerSettings(
         long sendBytesPerSecond,
         long receiveBytesPerSecond,
         boolean compression) {
-    int resolveThreadCount() {
-        return threadCount > 0
-                ? threadCount
-                : Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+    /** A fraction of what one thread encrypts and sends. */
+    private static final long LINK_BYTES_PER_SECOND_PER_THREAD = 160_000_000;
+
+    /** Returns no more threads than the link needs, since a message for another thread's connection wakes that thread. */
+    public static int getDefaultThreadCount(long linkBytesPerSecond) {
+        int maxCount = Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+        return (int) Math.min(maxCount, 1 + linkBytesPerSecond / LINK_BYTES_PER_SECOND_PER_THREAD);
     }
 }

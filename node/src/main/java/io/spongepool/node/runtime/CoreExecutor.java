@@ -2,9 +2,11 @@ package io.spongepool.node.runtime;
 
 import io.spongepool.core.port.Scheduler;
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class CoreExecutor implements Executor, Scheduler, AutoCloseable {
     static final int MAX_BATCH_TASK_COUNT = 128;
 
-    private record Timer(long deadlineNanos, long sequence, Runnable task) {}
+    /** A timer is late by up to an eighth of its delay and this long, so that each request's timer is no wake-up. */
+    private static final long MAX_TIMER_SLACK_NANOS = 1 << 23;
 
     private final long originNanos = System.nanoTime();
     private final Consumer<Throwable> fatalErrorHandler;
@@ -29,9 +32,7 @@ public final class CoreExecutor implements Executor, Scheduler, AutoCloseable {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition runnerFinished = lock.newCondition();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final Queue<Timer> timers =
-            new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNanos).thenComparingLong(Timer::sequence));
-    private long nextTimerSequence;
+    private final NavigableMap<Long, List<Runnable>> timersByDeadline = new TreeMap<>();
     private @Nullable Thread runner;
     private volatile boolean closed;
 
@@ -78,10 +79,13 @@ public final class CoreExecutor implements Executor, Scheduler, AutoCloseable {
                 tasks.add(task);
                 return;
             }
-            long deadlineNanos = getNanos() + Math.min(delayNanos, Long.MAX_VALUE / 2);
-            Timer earliest = timers.peek();
-            timers.add(new Timer(deadlineNanos, nextTimerSequence++, task));
-            if (earliest != null && earliest.deadlineNanos() <= deadlineNanos) {
+            long slackNanos = Math.min(MAX_TIMER_SLACK_NANOS, Long.highestOneBit(Math.max(1, delayNanos / 8)));
+            long deadlineNanos = (getNanos() + Math.min(delayNanos, Long.MAX_VALUE / 2) + slackNanos - 1) & -slackNanos;
+            boolean earliest = timersByDeadline.isEmpty() || deadlineNanos < timersByDeadline.firstKey();
+            timersByDeadline
+                    .computeIfAbsent(deadlineNanos, unused -> new ArrayList<>())
+                    .add(task);
+            if (!earliest) {
                 return;
             }
         } finally {
@@ -130,10 +134,10 @@ public final class CoreExecutor implements Executor, Scheduler, AutoCloseable {
             lock.lock();
             try {
                 long nowNanos = getNanos();
-                while (!timers.isEmpty() && timers.element().deadlineNanos() <= nowNanos) {
-                    tasks.add(timers.remove().task());
+                while (!timersByDeadline.isEmpty() && timersByDeadline.firstKey() <= nowNanos) {
+                    tasks.addAll(timersByDeadline.pollFirstEntry().getValue());
                 }
-                waitNanos = timers.isEmpty() ? Long.MAX_VALUE : timers.element().deadlineNanos() - nowNanos;
+                waitNanos = timersByDeadline.isEmpty() ? Long.MAX_VALUE : timersByDeadline.firstKey() - nowNanos;
                 runnable = runner == null && !tasks.isEmpty();
                 if (runnable) {
                     runner = dedicatedThread;

@@ -50,7 +50,7 @@ final class TestPeer implements PeerListener, AutoCloseable {
             return new PeerSettings(
                     (InetSocketAddress) socket.getLocalSocketAddress(),
                     List.of(),
-                    0,
+                    4,
                     sendRate,
                     receiveRate,
                     compression);

@@ -51,15 +51,16 @@ public final class FileReader {
                             reportFailure(file, failure);
                             callback.onFailure(failure);
                         }));
+        boolean pending = false;
         for (int index = 0; index < parts.size(); index++) {
             if (mode == ReadMode.VERIFY) {
                 readVerifiedPart(parts.get(index), collector.createCallback(index));
             } else {
-                readPart(parts.get(index), cursor, collector.createCallback(index));
+                pending |= readPart(parts.get(index), cursor, collector.createCallback(index));
             }
         }
         if (cursor != null) {
-            prefetcher.finishRead(cursor, offset);
+            prefetcher.finishRead(cursor, offset, pending);
         }
     }
 
@@ -101,20 +102,23 @@ public final class FileReader {
                         callback::onFailure));
     }
 
-    private void readPart(ChunkRange part, @Nullable Cursor cursor, Callback<Payload> callback) {
+    /** Returns whether the part waits for an extent that is not ready. */
+    private boolean readPart(ChunkRange part, @Nullable Cursor cursor, Callback<Payload> callback) {
         ReadCache.Extent extent = cache.findExtent(part.chunk().getFile(), part.getFileStart());
         if (extent == null && part.chunk().isInLocalMemory()) {
             fetcher.fetchRange(part, RangeFetcher.Mode.READ, callback);
-            return;
+            return false;
         }
         if (extent == null && cursor != null) {
             extent = prefetcher.loadEnclosingTransfer(cursor, part);
         }
         if (extent != null && extent.range.getFileEnd() >= part.getFileEnd()) {
+            boolean pending = !extent.isReady();
             cache.consumeRange(extent, part, callback);
-        } else {
-            cache.loadUncached(part, loaded -> fetchRange(part, loaded), callback);
+            return pending;
         }
+        cache.loadUncached(part, loaded -> fetchRange(part, loaded), callback);
+        return false;
     }
 
     private void fetchRange(ChunkRange range, Callback<Payload> callback) {

@@ -10,7 +10,9 @@ import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Session;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ final class Prefetcher {
     private static final int PREFETCHED_FILES_PER_OPEN = 64;
     private static final long MEMORY_PREFETCH_NANOS = 25 * Durations.MILLISECOND;
     private static final long MIN_MEMORY_PREFETCH_BYTES = 16 << 20;
+    private static final int OPEN_FILES_PER_BATCHED_FETCH = 8;
+    private static final int MAX_BATCH_SIZE = 1024;
+    private static final long MAX_BATCH_DELAY_NANOS = 10 * Durations.MILLISECOND;
 
     /** Below this length a transfer costs more for its message than for its bytes, so a share is not split in two. */
     private static final int MIN_ALIGNED_TRANSFER_BYTES = 32 << 10;
@@ -31,11 +36,13 @@ final class Prefetcher {
     private final ReadCache cache;
     private final CursorTable cursors;
     private final BiConsumer<ChunkRange, Callback<Payload>> loader;
+    private final Queue<Runnable> deferredFetches = new ArrayDeque<>();
 
     /** A file has been refused a part of its share since the last tick. */
     private boolean shareRefused;
 
     private long lastExpiryNanos;
+    private boolean timerScheduled;
 
     Prefetcher(NodeContext context, ReadCache cache, BiConsumer<ChunkRange, Callback<Payload>> loader) {
         this.context = context;
@@ -62,11 +69,16 @@ final class Prefetcher {
         return range.length() > part.length() && range.length() <= getUnreservedBytes() ? loadExtent(range) : null;
     }
 
-    void finishRead(Cursor cursor, long offset) {
+    /** {@code pending} tells that the read waits for a fetch, which may be a deferred one. */
+    void finishRead(Cursor cursor, long offset, boolean pending) {
         // The read's callback may have run already, and deleted or finished the file.
-        if (!cursors.contains(cursor)) {
-            return;
+        if (cursors.contains(cursor)) {
+            prefetchAfterRead(cursor, offset);
         }
+        scheduleFetches(pending);
+    }
+
+    private void prefetchAfterRead(Cursor cursor, long offset) {
         long shareBytes = cursors.getShareBytes(cursor);
         prefetchAfterCursor(cursor, shareBytes);
         if (offset == 0) {
@@ -189,7 +201,27 @@ final class Prefetcher {
     }
 
     private ReadCache.Extent loadExtent(ChunkRange range) {
-        return cache.loadExtent(range, callback -> loader.accept(range, callback));
+        return cache.loadExtent(range, callback -> deferredFetches.add(() -> loader.accept(range, callback)));
+    }
+
+    /** A file of a wide merge is not read again for a while, so its fetch can wait to share a message with others. */
+    private void scheduleFetches(boolean awaited) {
+        int batchSize = Math.min(MAX_BATCH_SIZE, cursors.getOpenCount() / OPEN_FILES_PER_BATCHED_FETCH);
+        if (awaited || deferredFetches.size() >= batchSize) {
+            startFetches();
+        } else if (!deferredFetches.isEmpty() && !timerScheduled) {
+            timerScheduled = true;
+            context.schedule(MAX_BATCH_DELAY_NANOS, () -> {
+                timerScheduled = false;
+                startFetches();
+            });
+        }
+    }
+
+    private void startFetches() {
+        for (Runnable fetch = deferredFetches.poll(); fetch != null; fetch = deferredFetches.poll()) {
+            fetch.run();
+        }
     }
 
     /** Returns the part of the cache that only holds files' next requests, while other files exceed their shares. */

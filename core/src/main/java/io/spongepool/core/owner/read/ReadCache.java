@@ -33,6 +33,10 @@ public final class ReadCache {
         private Extent(ChunkRange range) {
             this.range = range;
         }
+
+        boolean isReady() {
+            return data != null;
+        }
     }
 
     private final long budgetBytes;
