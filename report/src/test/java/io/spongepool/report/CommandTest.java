@@ -70,7 +70,7 @@ class CommandTest {
         if (System.getProperty("user.name").equals("root")) {
             command.add("--no-sandbox");
         }
-        String document = runProcess(new ProcessBuilder(command));
+        String document = runProcess(new ProcessBuilder(command), 0);
 
         assertThat(document.substring(0, document.indexOf("<script")).replaceAll("title=\"[^\"]*\"", ""))
                 .contains(
@@ -97,11 +97,19 @@ class CommandTest {
                 output.write(taskEnd);
             }
         }
-        ProcessBuilder builder = Launcher.configureEnvironment(
-                new ProcessBuilder(Launcher.getScript().toString(), "report", log.toString()));
-        builder.environment().put("SPONGEPOOL_JAVA_OPTS", "-Xmx32m -Xmn16m");
 
-        assertThat(runProcess(builder)).contains("20,002 of 20,007 task attempts");
+        assertThat(runProcess(createLauncher("-Xmx32m -Xmn16m", log), 0)).contains("20,002 of 20,007 task attempts");
+    }
+
+    @Test
+    void namesLogsWhoseNativeCodecCannotLoad() throws Exception {
+        ProcessBuilder builder = createLauncher(
+                "-Djava.io.tmpdir=" + Files.createFile(directory.resolve("not-a-directory")), TestLogs.SPARK);
+
+        assertThat(runProcess(builder, 1)).contains("spark3-plain", "spark3-lz4", "spark3-lzf");
+        assertThat(Files.readString(directory.resolve("stderr")))
+                .contains(
+                        ".snappy cannot be read (cannot load", ".zstd cannot be read (cannot load", "-Djava.io.tmpdir");
     }
 
     @ParameterizedTest
@@ -157,8 +165,15 @@ class CommandTest {
                 directory.resolve("markup"), Files.readString(SPARK_PLAIN).replace("spark3-plain", MARKUP_NAME));
     }
 
-    /** Returns the standard output of a process that must succeed. */
-    private String runProcess(ProcessBuilder builder) throws Exception {
+    private static ProcessBuilder createLauncher(String javaOptions, Path log) {
+        ProcessBuilder builder = Launcher.configureEnvironment(
+                new ProcessBuilder(Launcher.getScript().toString(), "report", log.toString()));
+        builder.environment().put("SPONGEPOOL_JAVA_OPTS", javaOptions);
+        return builder;
+    }
+
+    /** Returns the standard output. */
+    private String runProcess(ProcessBuilder builder, int expectedExitCode) throws Exception {
         Path outputFile = directory.resolve("stdout");
         Path errorFile = directory.resolve("stderr");
         Process process = builder.redirectOutput(outputFile.toFile())
@@ -169,7 +184,7 @@ class CommandTest {
         } finally {
             process.destroyForcibly();
         }
-        assertThat(process.exitValue()).as(Files.readString(errorFile)).isZero();
+        assertThat(process.exitValue()).as(Files.readString(errorFile)).isEqualTo(expectedExitCode);
         return Files.readString(outputFile);
     }
 }

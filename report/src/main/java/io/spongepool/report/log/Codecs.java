@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4BlockInputStream;
+import org.xerial.snappy.Snappy;
 import org.xerial.snappy.SnappyInputStream;
 
 /** Decompresses a file by the extensions of its name, as Spark does. */
@@ -49,7 +50,11 @@ final class Codecs {
             case "lz4" ->
                 LZ4BlockInputStream.newBuilder().withStopOnEmptyBlock(false).build(input);
             case "lzf" -> new LZFInputStream(input);
-            case "snappy" -> new SnappyInputStream(input, MAX_SNAPPY_BLOCK_BYTES);
+            case "snappy" -> {
+                // Loads the native library, which the stream would otherwise do at its first read.
+                Snappy.getNativeLibraryVersion();
+                yield new SnappyInputStream(input, MAX_SNAPPY_BLOCK_BYTES);
+            }
             case "zstd", "zst" -> new ZstdInputStreamNoFinalizer(input, RecyclingBufferPool.INSTANCE);
             default -> input;
         };

@@ -74,7 +74,9 @@ public final class LogReader {
             if (parser != null) {
                 parser.parseFile(input);
             } else if (!head.isEmpty()) {
-                addError(file, "is neither a MapReduce job history file nor a Spark event log");
+                addError(
+                        file,
+                        "is neither a MapReduce job history file nor a Spark event log, or lacks its codec's extension");
                 return;
             }
         } catch (EOFException e) {
@@ -95,7 +97,7 @@ public final class LogReader {
         if (head.startsWith("Avro-")) {
             return new JobHistoryParser(taskConsumer);
         }
-        return head.contains("\"Event\"") ? new SparkEventParser(taskConsumer) : null;
+        return head.matches("(?s)\\W*\"Event\".*") ? new SparkEventParser(taskConsumer) : null;
     }
 
     /** {@code possibleInProgress} is whether an engine that has not closed the log can leave this defect. */

@@ -1,0 +1,78 @@
+# The spill report
+
+Operators could not tell what their jobs spill without installing Spongepool. The engines' logs have nearly all of it.
+Three things needed a decision: MapReduce has no counter for spilled bytes, a night has a million tasks, and a night on
+500 workers has to become a benchmark for one machine.
+
+## Spilled bytes of MapReduce
+
+The reference is a twin of each job on Spongepool with the same merge factor, whose `SPILLED_BYTES` is exact. The jobs
+ran on YARN with Hadoop 3.4.3.
+
+| Formula | Result |
+|---|---|
+| `SPILLED_RECORDS` times the mean record size | Rejected from Hadoop's source: it includes a map's final output, and a combiner changes the record size |
+| `FILE_BYTES_WRITTEN` less the final map output | 0.3 MB too high for each task, for its `job.xml`; includes job output on `file://` paths |
+| `FILE_BYTES_READ` | Exact for reducers; includes job input on `file://` paths |
+| The minimum of the last two, if the record counters show a spill | Chosen |
+
+| Job | Estimate | Twin | Error |
+|---|---|---|---|
+| Plain | 141,731,454 | 141,516,956 | +0.15% |
+| Compressed map output | 32,024,605 | 31,806,270 | +0.69% |
+| Combiner | 56,685,654 | 56,460,429 | +0.40% |
+| Input and output on `file://` | 134,792,710 | 133,850,239 | +0.70% |
+| Uber | 141,752,615 | 141,752,615 | 0 |
+
+An uber job's tasks share a JVM and its file system statistics, so the previous attempt's are subtracted. Two cases use
+the written bytes alone. A failed attempt has not read its spills back. And the adapter adds a spill that falls back
+part-way only to the written bytes, for which the minimum would have been 0.
+
+Spark's figures equal a listener's sum to the byte on 2.4.8, 3.5.10 and 4.3.0, and its tiers equal the agent's log line. Of
+a halted driver's 36 ended tasks, the log has 28 with lz4, 18 with lzf, and all with snappy and zstd.
+
+## Skew
+
+A median needs every task's size, and is 0 in a Spark stage with mostly empty partitions. The first version divided by the
+stage's mean. It showed 1.7 for an 84 GiB reducer in a small stage, because the task dominated its own mean. The mean of
+the other tasks still needs only sums, and gives 7 for shares of 70, 10, 10 and 10%, as the median does. A test then
+showed 3.1 instead of 10.2 for a failed attempt, whose successful retry was among the others; that is now excluded too.
+
+## Memory and speed
+
+Tasks stream through a top list and a map of load changes by second. A complete log is merged into the totals at once. A
+partial one waits until the end, in case a better copy of it turns up. The scenario needs the tasks of an hour that is
+known only at the end, so it reads that hour's logs again: a third of the synthetic night's bytes.
+
+Avro's generic reader with the file's own schema needs no Hadoop jars, and reads files from 0.23 on. The night took these
+user CPU times on 6 threads, in alternating runs on a machine with a load average near 100:
+
+| Configuration | User CPU, s | Resident, MiB |
+|---|---|---|
+| Default | 61, 58, 67 | 510 to 530 |
+| Avro's fast reader off | 81, 97, 94 | 540 to 580 |
+| A heap of 96 MiB | 60, 70, 73 | 340 to 380 |
+
+Binary history parses at about 110 MB per CPU second, JSON history at 45 and Spark events at 80, JIT compilation
+included. That is far below a disk's rate. A projected schema or a hand-written decoder would be faster, and was not
+tried: a night takes 9 to 14 s, once a day.
+
+At first, Spark events of other types were skipped unparsed. A test with other line endings showed the flaw: corruption
+that removes a newline silently hid the following task. Every line's syntax is now checked.
+
+## The scenario
+
+The benchmark has one JVM for each task, and the synthetic worst hour has about 50,000 spilling tasks. Taking only the largest
+would put them on empty workers, and omit most of the bytes. So the scenario samples workers, with all their load, and folds
+each one's small tasks into a repeating task. Clipping tasks to the hour was rejected, because a task's size decides whether
+it leaves the page cache.
+
+One run of the synthetic night's scenario on a loaded machine, with all limits enforced, took 17 minutes. The sampled
+workers had 68.3 GiB each against a mean of 62.9, so the plan was 10.9 GiB.
+
+| Store | Attempts | GiB | Slowest 1%, s | Mean, s |
+|---|---|---|---|---|
+| Local files | 1,710 | 10.77 | 6.06 | 0.099 |
+| Spongepool | 1,702 | 10.73 | 1.36 (4.5x) | 0.075 (1.3x) |
+
+Its worst task took 0.96 s on Spongepool against 0.14 s in the page cache.
