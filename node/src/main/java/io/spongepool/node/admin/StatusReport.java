@@ -237,6 +237,7 @@ public record StatusReport(
         }
         rows.sort(Comparator.comparing((ProblemRow row) -> !row.critical())
                 .thenComparing(ProblemRow::title)
+                .thenComparingInt(row -> row.node().length())
                 .thenComparing(ProblemRow::node));
         return rows;
     }

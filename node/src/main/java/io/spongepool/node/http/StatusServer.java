@@ -108,7 +108,13 @@ public final class StatusServer implements AutoCloseable {
             return switch (path) {
                 case "/" -> readResource("dashboard.html", "text/html");
                 case "/dashboard.css" -> readResource("dashboard.css", "text/css");
-                case "/dashboard.js" -> readResource("dashboard.js", "text/javascript");
+                case "/dashboard.js",
+                        "/chart.js",
+                        "/dom.js",
+                        "/format.js",
+                        "/nodes.js",
+                        "/problems.js",
+                        "/sessions.js" -> readResource(path.substring(1), "text/javascript");
                 case "/status.json" ->
                     Response.of(
                             "application/json",

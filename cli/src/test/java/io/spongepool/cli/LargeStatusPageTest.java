@@ -1,0 +1,92 @@
+package io.spongepool.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.node.http.StatusServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+
+/** Uses the page of a {@link GeneratedCluster} in a browser that lacks recent JavaScript functions. */
+@Timeout(300)
+final class LargeStatusPageTest {
+    @TempDir
+    static Path directory;
+
+    private static Browser browser;
+    private static StatusServer server;
+
+    @BeforeAll
+    static void startBrowser() throws IOException {
+        server = StatusServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), new GeneratedCluster());
+        browser = new Browser(directory);
+        browser.getDriver()
+                .executeCdpCommand(
+                        "Page.addScriptToEvaluateOnNewDocument",
+                        Map.of("source", "delete Map.groupBy; delete Object.groupBy; delete AbortSignal.timeout;"));
+    }
+
+    @AfterAll
+    static void stopBrowser() {
+        server.close();
+        if (browser != null) {
+            browser.close();
+        }
+    }
+
+    @BeforeEach
+    void openPage() {
+        browser.getDriver().get("http://127.0.0.1:" + server.getPort() + "/");
+        browser.waitForText("#totals", "999 up", "1 down; 2 versions");
+    }
+
+    @Test
+    void showsProblemsAndReclaims() throws IOException {
+        assertThat(browser.countElements("a.cell")).isEqualTo(1000);
+        assertThat(browser.getText("#banner")).isEmpty();
+        assertThat(browser.getText("#problems h3")).isEqualTo("Node down\nDisk failed: 7 nodes");
+        assertThat(browser.getText("#releases")).contains("worker5:7420 reclaiming, 47 MiB left");
+        browser.saveScreenshot("1000-nodes");
+        browser.findElement("#problems summary").click();
+        browser.waitForRefresh();
+        assertThat(browser.getText("#problems"))
+                .contains("worker920:7420 Disk directory /data/2/spongepool has failed");
+    }
+
+    @Test
+    void searchSelectsNodeThatOutlastsRefreshAndReload() throws IOException {
+        browser.findElement("#search").sendKeys(" Worker81", Keys.ENTER);
+        browser.waitForText("#node-details h2", "worker81:7420");
+        assertThat(browser.countElements("a.cell:not(.unmatched)")).isEqualTo(11);
+        browser.waitForRefresh();
+        browser.getDriver().navigate().refresh();
+        browser.waitForText("#node-details", "worker81:7420", "0.1.0 (abc1234)", "_r_000081_0");
+        assertThat(browser.getDriver().getCurrentUrl()).contains("node=worker81%3A7420");
+        assertThat(browser.getText("#matches")).contains("worker819:7420");
+        browser.saveScreenshot("search");
+    }
+
+    @Test
+    void refreshKeepsSelectedTextThatChangesOrMoves() {
+        for (String selector : List.of("#problems p", "#sessions tbody tr:nth-child(2) .task")) {
+            Object selectedText = browser.runScript(
+                    "getSelection().selectAllChildren(document.querySelector(arguments[0])); return String(getSelection())",
+                    selector);
+            browser.waitForRefresh();
+            browser.waitForRefresh();
+            assertThat(browser.runScript("return String(getSelection())"))
+                    .isEqualTo(selectedText)
+                    .isNotEqualTo("");
+        }
+    }
+}

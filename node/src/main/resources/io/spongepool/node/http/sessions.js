@@ -1,0 +1,69 @@
+import { createElement, updateContent } from "./dom.js";
+import { TIER_NAMES, createNodeLink, formatSize, sumTiers } from "./format.js";
+
+const ROW_COUNT = 10;
+const NAME_SUFFIX_LENGTH = 11;
+
+/** Clips a long name in the middle, because the attempts of one job differ only at the end. */
+function createTaskName(name) {
+  const characters = [...name];
+  const suffix = characters.length > 2 * NAME_SUFFIX_LENGTH ? characters.splice(-NAME_SUFFIX_LENGTH) : [];
+  return createElement("div", { class: "task", title: name },
+    createElement("span", {}, characters.join("")), createElement("span", {}, suffix.join("")));
+}
+
+function createTierBar(tierBytes, scaleBytes) {
+  return createElement("div", { class: "tier-bar" }, ...Object.keys(TIER_NAMES).map((tier) =>
+    createElement("div", { class: tier, style: { width: `${(100 * tierBytes[tier]) / Math.max(1, scaleBytes)}%` } })));
+}
+
+/** A node of an older release reports only the name and size of its largest session. */
+function listSessions(node) {
+  if (node.largestSessions.length === 0 && node.sessionCount > 0) {
+    return [{ id: "", node: node.address, taskName: node.largestTaskName, totalBytes: node.largestSessionBytes }];
+  }
+  return node.largestSessions.map((session) => ({ ...session, totalBytes: sumTiers(session.storedBytes) }));
+}
+
+function createRow(session, scaleBytes) {
+  const { storedBytes } = session;
+  return createElement("tr", { "data-key": session.node + session.id },
+    createElement("td", {}, createTaskName(session.taskName), storedBytes ? createTierBar(storedBytes, scaleBytes) : ""),
+    createElement("td", {}, createNodeLink(session.node)),
+    createElement("td", { class: "number" }, createElement("b", {}, formatSize(session.totalBytes))),
+    ...Object.keys(TIER_NAMES).map((tier) =>
+      createElement("td", { class: "number" }, storedBytes ? formatSize(storedBytes[tier]) : "?")));
+}
+
+export function createSessionDetails(node) {
+  const sessions = listSessions(node);
+  return sessions.map((session) => {
+    const details = createElement("div", { class: "session", "data-key": session.id }, createTaskName(session.taskName));
+    if (session.storedBytes) details.append(createTierBar(session.storedBytes, sessions[0].totalBytes));
+    details.append(createElement("small", {}, formatSize(session.totalBytes),
+      session.id ? `; user ${session.userId}; process ${session.processId}; session ${session.id.slice(0, 12)}` : ""));
+    return details;
+  });
+}
+
+export function renderSessions(cluster) {
+  const sessions = cluster.nodes.flatMap(listSessions)
+    .sort((left, right) => right.totalBytes - left.totalBytes)
+    .slice(0, ROW_COUNT);
+  if (sessions.length === 0) {
+    updateContent("sessions", createElement("p", { class: "note" }, "No task is spilling."));
+    return;
+  }
+  const omittedCount = cluster.sessionCount - sessions.length;
+  updateContent("sessions",
+    createElement("table", {},
+      createElement("thead", {}, createElement("tr", {},
+        createElement("th", {}, "Task"),
+        createElement("th", { class: "node" }, "Node"),
+        createElement("th", { class: "number" }, "Stored"),
+        ...Object.entries(TIER_NAMES).map(([tier, name]) =>
+          createElement("th", { class: "number" }, createElement("i", { class: tier }), name)))),
+      createElement("tbody", {}, ...sessions.map((session) => createRow(session, sessions[0].totalBytes)))),
+    createElement("p", { class: "note" },
+      ...(omittedCount > 0 ? [`${omittedCount} more; 'spongepool sessions --all' lists them.`] : [])));
+}
