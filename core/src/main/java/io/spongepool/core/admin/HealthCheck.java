@@ -146,7 +146,8 @@ final class HealthCheck {
 
             } else if (answer != null && answer.held().unverifiedCount() > 0) {
                 obstacles.add(member.getAddress() + " is verifying "
-                        + Text.formatCount(answer.held().unverifiedCount(), "chunk") + " after its restart");
+                        + Text.formatCount(answer.held().unverifiedCount(), "chunk")
+                        + " after a restart or a disk error");
             }
         }
         return obstacles;

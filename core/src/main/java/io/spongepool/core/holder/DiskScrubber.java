@@ -49,6 +49,11 @@ final class DiskScrubber {
         }
     }
 
+    /** Returns an upper bound on the copies that have not been read since the last restart or disk error. */
+    int countPendingCopies() {
+        return store.diskSuspect ? (int) leases.countCopies() : queue.size() + (running ? 1 : 0);
+    }
+
     private void verifyNextCopy() {
         while (!queue.isEmpty() && !queue.element().isStored()) {
             queue.remove();

@@ -52,7 +52,7 @@ public final class Holder {
     }
 
     public HeldChunks describeHeldChunks() {
-        return leases.describeHeldChunks();
+        return new HeldChunks(leases.listOwners(), diskScrubber.countPendingCopies());
     }
 
     public long getHeldDiskBytes() {

@@ -23,7 +23,6 @@ final class LeaseTable {
     private final NodeContext context;
     private final HeldCopyStore store;
     private final Map<Long, Lease> leases = new LinkedHashMap<>();
-    private int unverifiedCount = Integer.MAX_VALUE;
 
     LeaseTable(NodeContext context, HeldCopyStore store) {
         this.context = context;
@@ -44,20 +43,12 @@ final class LeaseTable {
         return leases.values().stream().mapToLong(lease -> lease.copies.size()).sum();
     }
 
-    HeldChunks describeHeldChunks() {
-        List<HeldChunks.LeaseOwner> owners = leases.values().stream()
+    List<HeldChunks.LeaseOwner> listOwners() {
+        return leases.values().stream()
                 .filter(lease -> !lease.copies.isEmpty())
                 .map(lease ->
                         new HeldChunks.LeaseOwner(lease.ownerId, lease.owner == null ? "" : lease.owner.address()))
                 .toList();
-        // Only a restart leaves unverified copies, so a node stops scanning once it has none.
-        if (unverifiedCount > 0) {
-            unverifiedCount = (int) leases.values().stream()
-                    .flatMap(lease -> lease.copies.values().stream())
-                    .filter(copy -> copy.state == HeldCopy.State.UNVERIFIED && !copy.timedOut)
-                    .count();
-        }
-        return new HeldChunks(owners, unverifiedCount);
     }
 
     Lease renewLease(NodeInfo owner, long ownerId, int leaseMillis) {
