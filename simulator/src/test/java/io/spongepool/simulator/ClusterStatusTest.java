@@ -21,7 +21,7 @@ class ClusterStatusTest {
     void downMemberOutlivesTrackerRestartUntilItReturns() {
         cluster.killNode(holder);
         cluster.queue.runFor(600 * SECOND);
-        cluster.restartNode(tracker);
+        cluster.rebootNode(tracker);
         cluster.queue.runFor(2 * SECOND);
         assertThat(listDownMembers()).containsExactly("n1");
         assertThat(tracker.getStatus().get(Metric.DOWN_MEMBERS)).isOne();
@@ -38,7 +38,7 @@ class ClusterStatusTest {
         cluster.queue.runFor(10 * SECOND);
         assertThat(dismissMember("n1")).isEqualTo("Dismissed n1");
         cluster.queue.runFor(2 * SECOND);
-        cluster.restartNode(tracker);
+        cluster.rebootNode(tracker);
         cluster.queue.runFor(10 * SECOND);
         assertThat(listDownMembers()).isEmpty();
     }

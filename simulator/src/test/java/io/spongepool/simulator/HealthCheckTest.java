@@ -33,9 +33,18 @@ class HealthCheckTest {
                 delivery.run();
             }
         };
-        cluster.restartNode(holder);
+        cluster.rebootNode(holder);
         assertThat(cluster.waitUntilHealthy(holder, 8)).isNotEmpty();
         cluster.network.interceptor = (receiver, message, delivery) -> delivery.run();
+        assertSafeAfterHealthCheck(holder);
+    }
+
+    @Test
+    void waitsUntilRestartedHolderHasVerifiedItsChunks() {
+        cluster.writeFile();
+        cluster.killNode(holder);
+        holder.disk.corruptSlots(1);
+        cluster.startNode(holder);
         assertSafeAfterHealthCheck(holder);
     }
 
@@ -44,7 +53,7 @@ class HealthCheckTest {
         cluster.writeFile();
         tracker.blockedPeers = List.of(cluster.owner);
         cluster.eraseRoster();
-        cluster.restartNode(tracker);
+        cluster.rebootNode(tracker);
         assertThat(cluster.waitUntilHealthy(tracker, 200))
                 .contains("n5 owns chunks on other nodes and does not answer");
         tracker.blockedPeers = List.of();
@@ -55,7 +64,7 @@ class HealthCheckTest {
     void restartedTrackerWaitsForMembersThatCannotReachIt() {
         cluster.writeFile();
         tracker.blockedPeers = cluster.nodes.subList(1, 6);
-        cluster.restartNode(tracker);
+        cluster.rebootNode(tracker);
         assertThat(cluster.waitUntilHealthy(tracker, 200)).anyMatch(obstacle -> obstacle.startsWith("n5 is down"));
         tracker.blockedPeers = List.of();
         assertSafeAfterHealthCheck(tracker);
@@ -66,7 +75,7 @@ class HealthCheckTest {
         cluster.writeFile();
         tracker.blockedPeers = cluster.nodes.subList(1, 6);
         cluster.eraseRoster();
-        cluster.restartNode(tracker);
+        cluster.rebootNode(tracker);
         assertThat(cluster.waitUntilHealthy(tracker, 31))
                 .containsExactly("The trackers may not have heard from every member yet");
     }
@@ -125,7 +134,7 @@ class HealthCheckTest {
         if (queue.drawBoolean(0.5)) {
             cluster.eraseRoster();
         }
-        cluster.restartNode(restarted);
+        cluster.rebootNode(restarted);
         assertSafeAfterHealthCheck(restarted);
     }
 

@@ -95,8 +95,11 @@ final class StatusFixture {
         node.kill();
     }
 
-    void restartNode(SimulatedNode node) {
+    /** Restarts {@code node} without its metadata log, and so without its chunks and leases. */
+    void rebootNode(SimulatedNode node) {
         killNode(node);
+        node.log.erase();
+        node.localMemory.erase();
         startNode(node);
     }
 
