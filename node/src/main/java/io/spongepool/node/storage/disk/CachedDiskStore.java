@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Chunks in append-only segment files of several directories, and in their page cache. See journal/pool-memory.md. */
 public final class CachedDiskStore implements DiskStore, AutoCloseable {
@@ -36,6 +37,7 @@ public final class CachedDiskStore implements DiskStore, AutoCloseable {
 
     private final Map<Long, DiskSegment> segmentsById = new ConcurrentHashMap<>();
     private final Map<DiskDirectory, DiskVolume> volumesByDirectory = new LinkedHashMap<>();
+    private final Map<DiskVolume, ReadBatch> cachedBatches = new ConcurrentHashMap<>();
     private final PinTable pins = new PinTable(this::deallocateSlot);
     final List<DiskVolume> volumes;
     private final UnwrittenBytes unwrittenBytes;
@@ -110,26 +112,46 @@ public final class CachedDiskStore implements DiskStore, AutoCloseable {
         IoWatchdog.Operation operation = watchdog.startOperation(onTimeout);
         // Without the pin, a concurrent free would make the read return zeros.
         pins.pinSlot(address);
-        Runnable read = () -> {
-            // Otherwise the read has timed out in the queue, and its callback has the failure.
-            ByteBuf buffer = operation.isPending()
-                    ? allocator.directBuffer(length, length).writerIndex(length)
-                    : null;
-            Runnable completion = buffer == null ? () -> {} : readSlot(segment, slot, offset, cached, buffer, callback);
-            pins.unpinSlot(address);
-            if (operation.complete()) {
-                core.execute(completion);
-            } else if (buffer != null) {
-                buffer.release();
+        ReadBatch.Read read = new ReadBatch.Read() {
+            private @Nullable ByteBuf buffer;
+            private @Nullable Runnable completion;
+
+            @Override
+            public void transferBytes(ReadBatch batch) {
+                // Otherwise the read has timed out in the queue, and its callback has the failure.
+                if (operation.isPending()) {
+                    buffer = allocator.directBuffer(length, length).writerIndex(length);
+                    completion = readSlot(batch, segment, slot, offset, cached, buffer, callback);
+                }
+            }
+
+            @Override
+            public @Nullable Runnable finishRead() {
+                pins.unpinSlot(address);
+                if (operation.complete()) {
+                    return completion;
+                }
+                if (buffer != null) {
+                    buffer.release();
+                }
+                return null;
             }
         };
+        ReadBatch current = cached ? cachedBatches.get(volume) : null;
+        if (current != null && current.tryAddRead(read, length)) {
+            return;
+        }
+        ReadBatch batch = new ReadBatch(core);
+        batch.tryAddRead(read, length);
         if (cached) {
-            volume.cachedReaders.execute(read);
-        } else if (!volume.readAhead.trySchedule(segment, slot.offset() + offset, length, offset == 0, read)) {
+            cachedBatches.put(volume, batch);
+            // The reads of the current core task join the batch before it starts.
+            core.execute(() -> volume.cachedReaders.execute(batch));
+        } else if (!volume.readAhead.trySchedule(segment, slot.offset() + offset, length, offset == 0, batch)) {
             DiskDevice device = volume.getDevice();
             device.recordReadStart(length);
             volume.readers.execute(() -> {
-                read.run();
+                batch.run();
                 device.recordTransferEnd(length);
             });
         }
@@ -137,13 +159,15 @@ public final class CachedDiskStore implements DiskStore, AutoCloseable {
 
     /** Fills {@code buffer}, and returns the task that passes it, or the failure, to {@code callback}. */
     private static Runnable readSlot(
+            ReadBatch batch,
             DiskSegment segment,
             DiskAddress slot,
             int offset,
             boolean cached,
             ByteBuf buffer,
             Callback<Payload> callback) {
-        try (NativeFile file = NativeFile.openReadOnly(segment.path)) {
+        try {
+            NativeFile file = batch.openSegment(segment);
             if (!cached) {
                 file.disableReadAhead();
             }

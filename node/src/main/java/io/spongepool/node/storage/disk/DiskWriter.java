@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,10 @@ final class DiskWriter {
     private static final int MAX_BATCHED_SLOT_BYTES = 32 << 10;
 
     private static final int MAX_BATCH_SLOT_COUNT = 64;
+
+    /** With the padding, a full batch has the 1,024 buffers that one system call accepts. */
+    private static final int MAX_COMPONENT_COUNT = 15;
+
     private static final ByteBuffer PADDING = ByteBuffer.allocateDirect(DiskStore.BLOCK_BYTES);
 
     private record Request(Payload data, long streamId, int failureCount, Callback<Long> callback) {}
@@ -154,9 +159,9 @@ final class DiskWriter {
         List<ByteBuf> sources = new ArrayList<>(batch.size());
         List<ByteBuffer> buffers = new ArrayList<>(2 * batch.size());
         for (Attempt attempt : batch) {
-            ByteBuf source = toSingleDirectBuffer(attempt.source());
+            ByteBuf source = toDirectBuffer(attempt.source());
             sources.add(source);
-            buffers.add(source.nioBuffer());
+            Collections.addAll(buffers, source.nioBuffers());
             buffers.add(PADDING.slice(0, attempt.slot().length() - source.readableBytes()));
         }
         try {
@@ -171,8 +176,8 @@ final class DiskWriter {
     }
 
     /** Exchanges the reference to {@code source} for one that a system call can read. */
-    private ByteBuf toSingleDirectBuffer(ByteBuf source) {
-        if (source.isDirect() && source.nioBufferCount() == 1) {
+    private ByteBuf toDirectBuffer(ByteBuf source) {
+        if (source.isDirect() && source.nioBufferCount() <= MAX_COMPONENT_COUNT) {
             return source;
         }
         ByteBuf copy = allocator
