@@ -112,8 +112,8 @@ public final class SpongepoolDeployment implements Deployment {
                 && !(testbed.scenario.tasks().isEmpty() && testbed.scenario.isOwner(node));
         settings.put("memory.size", followsCgroup ? "auto" : String.valueOf(node.memoryBytes()));
         if (testbed.getMemory(node).isPresent()) {
-            // The default is an eighth of a worker's memory, of which the cgroup holds only the unused part.
-            settings.put("memory.headroom", String.valueOf(node.headroomBytes()));
+            // The node's default is 1/32 of a worker's memory, of which the cgroup holds only the unused part.
+settings.put("memory.headroom", String.valueOf(node.headroomBytes() / 4));
         }
         settings.put("disk.size", String.valueOf(node.disk().sizeBytes() * node.diskCount()));
         settings.put(
