@@ -119,7 +119,7 @@ public final class NodeCore {
                 context.self,
                 holder.getLoad(),
                 holder.getReclaimer().getState(),
-                capacity.getLentMemory().getUsedBytes(),
+                capacity.getLentBytes(),
                 holder.getHeldDiskBytes(),
                 sessions.stream().map(SessionStatus::storedBytes).reduce(TierBytes.ZERO, TierBytes::plus),
                 owner.getPlacementRates(),

@@ -32,6 +32,7 @@ import io.spongepool.node.security.Credentials;
 import io.spongepool.node.selftest.SelfTest;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.disk.CachedDiskStore;
+import io.spongepool.node.storage.memory.LazyFreeStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.payload.AffinityExecutor;
@@ -105,6 +106,7 @@ final class Node {
                         network,
                         localMemory,
                         disk,
+                        new LazyFreeStore(config.getChunkBytes(), allocator, workers, core),
                         metadataLog,
                         new ParityProcessor(allocator, workers, affinity, core),
                         new ProcfsProcessMonitor(),

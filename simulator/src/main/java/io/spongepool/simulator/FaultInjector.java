@@ -136,6 +136,7 @@ final class FaultInjector {
             case MEMORY_PRESSURE -> {
                 // The kernel takes the clean pages before the node has noticed anything.
                 node.disk.dropCleanSlots(queue.random.nextDouble());
+                node.cleanCopies.dropSlots(queue.random.nextDouble());
                 node.execute(core -> core.getAdminService()
                         .setPoolLimits(
                                 active ? 0 : node.hardware.poolBytes(), active ? 0 : node.hardware.dirtyBytes()));
@@ -143,7 +144,10 @@ final class FaultInjector {
             case FULL_DISK -> node.disk.full = active;
             case FAILING_DISK -> node.disk.failing = active;
             case FULL_MEMORY -> node.localMemory.full = active;
-            case BIT_FLIPS -> node.disk.corruptSlots(0.2);
+            case BIT_FLIPS -> {
+                node.disk.corruptSlots(0.2);
+                node.cleanCopies.corruptSlots(0.2);
+            }
             case DRAIN ->
                 node.execute(core -> {
                     if (active) {

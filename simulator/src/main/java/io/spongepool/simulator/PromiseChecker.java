@@ -110,7 +110,7 @@ final class PromiseChecker {
             for (SimulatedNode node : nodes) {
                 Violation.check(
                         node.faultyUntilNanos >= startNanos
-                                || Stream.of(node.localMemory, node.disk)
+                                || Stream.of(node.localMemory, node.cleanCopies, node.disk)
                                         .noneMatch(store -> store.containsSource(source)),
                         "P5: {0} still stores a file of {1} 60 s after its end",
                         node.info,
@@ -134,7 +134,8 @@ final class PromiseChecker {
 
     void checkCleanup() {
         for (SimulatedNode node : nodes) {
-            long usedBytes = node.localMemory.getUsedBytes() + node.disk.getUsedBytes();
+            long usedBytes =
+                    node.localMemory.getUsedBytes() + node.cleanCopies.getUsedBytes() + node.disk.getUsedBytes();
             Violation.check(usedBytes == 0, "P5: {0} still stores {1} bytes", node.info, usedBytes);
             Violation.check(
                     node.process.getReferenceCount() == 0,

@@ -42,6 +42,9 @@ record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Long>
                     "share of " + tier,
                     computeSum(node -> node.getStatus().placedBytes().get(tier)) / totalBytes);
         }
+        figures.put(
+                "share read from clean copies",
+                computeSum(node -> node.getStatus().get(Metric.CLEAN_COPY_READ_BYTES_TOTAL)) / totalBytes);
         figures.put("busiest lender over the mean", admittedBytes.getMax() / admittedBytes.getAverage());
         figures.put("rejected puts", computeSum(node -> node.getStatus().get(Metric.REJECTED_PLACEMENTS_TOTAL)));
         figures.put("share of puts to other racks", computeSum(node -> node.traffic.crossRackPutCount) / putCount);

@@ -134,17 +134,17 @@ public final class SeededSimulation {
                 .filter(node -> queue.drawBoolean(probability)
                         && !(fault == FaultInjector.Fault.REBOOT && faultTargets.contains(node)))
                 .toList();
-        lenders.forEach(node -> setLendLimit(node, queue.drawBoolean(0.7) ? 0 : node.disk.getLentBytes() / 2));
+        lenders.forEach(node -> setLendLimit(node, queue.drawBoolean(0.7) ? 0 : node.getLentBytes() / 2));
         queue.runFor(queue.drawLogUniform(100_000, Durations.SECOND));
         runFault.run();
         boolean reclaimed = queue.runUntil(
-                () -> lenders.stream().allMatch(node -> node.disk.getLentBytes() <= node.lendLimitBytes),
+                () -> lenders.stream().allMatch(node -> node.getLentBytes() <= node.lendLimitBytes),
                 startNanos + RECLAIM_DEADLINE_NANOS - queue.getNanos());
         Violation.check(
                 reclaimed,
                 "P3: lent memory remains 120 s after a reclaim on {0}",
                 lenders.stream()
-                        .filter(node -> node.disk.getLentBytes() > node.lendLimitBytes)
+                        .filter(node -> node.getLentBytes() > node.lendLimitBytes)
                         .map(node -> node.info)
                         .toList());
         lenders.forEach(node -> setLendLimit(node, node.hardware.poolBytes()));

@@ -56,6 +56,10 @@ class PlantedBugTest {
                         "a late reply is not released",
                         "Accounting",
                         new Mutation("common/RequestTable", "reply.release();", "")),
+                arguments(
+                        "clean copies never expire",
+                        "P5",
+                        new Mutation("holder/Holder", "cleanCopies.expireOwners();", "")),
                 arguments("leases never expire", "P5", new Mutation("holder/Holder", "leases.expireLeases();", "")),
                 arguments(
                         "appends are not logged",

@@ -170,6 +170,6 @@ class ReleaseBudgetTest {
     }
 
     private static long sumResidentBytes(List<SimulatedNode> lenders) {
-        return lenders.stream().mapToLong(lender -> lender.disk.getLentBytes()).sum();
+        return lenders.stream().mapToLong(lender -> lender.getLentBytes()).sum();
     }
 }

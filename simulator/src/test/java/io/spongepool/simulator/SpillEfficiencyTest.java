@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +50,15 @@ class SpillEfficiencyTest {
                 taskBytes);
         assertThat(ScaleSimulation.run(scenario, 1).get("speedup of the slowest task"))
                 .isGreaterThan(minSpeedup);
+    }
+
+    /** Without clean copies the slowest task reaches 2.3, since it reads a third of its spill from its own disk. */
+    @Test
+    void readsLocalChunksFromCleanCopiesAtThePeak() {
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenario.createPeak(8_000_000_000_000L, 150 << 20), 1);
+
+        assertThat(figures.get("speedup of the slowest task")).isGreaterThan(3.3);
+        assertThat(figures.get("disk transfers per spilled byte")).isLessThan(1.25);
     }
 
     @Test

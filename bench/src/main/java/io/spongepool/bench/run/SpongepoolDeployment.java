@@ -113,7 +113,7 @@ public final class SpongepoolDeployment implements Deployment {
         settings.put("memory.size", followsCgroup ? "auto" : String.valueOf(node.memoryBytes()));
         if (testbed.getMemory(node).isPresent()) {
             // The node's default is 1/32 of a worker's memory, of which the cgroup holds only the unused part.
-settings.put("memory.headroom", String.valueOf(node.headroomBytes() / 4));
+            settings.put("memory.headroom", String.valueOf(node.headroomBytes() / 4));
         }
         settings.put("disk.size", String.valueOf(node.disk().sizeBytes() * node.diskCount()));
         settings.put(

@@ -49,7 +49,7 @@ public final class WorkerMemory {
     /** Replaces the admitted sizes with the processes' current anonymous memory plus {@code futureBytes}. */
     public synchronized void resetLimit(long futureBytes) throws IOException {
         Map<String, Long> statistics = cgroup.readStatistics();
-        reservedBytes = statistics.getOrDefault("total_rss", 0L) + futureBytes;
+        reservedBytes = getAnonymousBytes(statistics) + futureBytes;
         initialHugePageBytes = statistics.getOrDefault("total_rss_huge", 0L);
         updateLimit();
     }
@@ -58,12 +58,19 @@ public final class WorkerMemory {
         return cgroup.hasOomKill();
     }
 
+    /** Unlike {@code total_rss}, this excludes pages after {@code MADV_FREE}, which are part of a node's pool. */
+    private static long getAnonymousBytes(Map<String, Long> statistics) {
+        return statistics.getOrDefault("total_active_anon", 0L)
+                + statistics.getOrDefault("total_inactive_anon", 0L)
+                - statistics.getOrDefault("total_shmem", 0L);
+    }
+
     private synchronized void updateLimit() throws IOException {
         Map<String, Long> statistics = cgroup.readStatistics();
         // A node that lends anonymous memory puts it in huge pages, which must not raise the limit.
         long lentBytes =
                 node.memoryBytes() == 0 ? 0 : statistics.getOrDefault("total_rss_huge", 0L) - initialHugePageBytes;
-        long growthBytes = statistics.getOrDefault("total_rss", 0L) - lentBytes - reservedBytes;
+        long growthBytes = getAnonymousBytes(statistics) - lentBytes - reservedBytes;
         long newLimitBytes =
                 node.getAvailableBytes() + reservedBytes + Math.max(0, Math.min(MAX_GROWTH_BYTES, growthBytes));
         if (Math.abs(newLimitBytes - limitBytes) >= LIMIT_STEP_BYTES) {

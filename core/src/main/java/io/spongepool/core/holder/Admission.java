@@ -29,17 +29,25 @@ final class Admission {
     private final HeldCopyStore store;
     private final LeaseTable leases;
     private final Reclaimer reclaimer;
+    private final CleanCopyHolder cleanCopies;
     private final long incarnation;
     private final ByteCounter inboundBytes = new ByteCounter("inbound buffers");
 
     private int activeOwnerCount;
 
-    Admission(NodeContext context, Capacity capacity, HeldCopyStore store, LeaseTable leases, Reclaimer reclaimer) {
+    Admission(
+            NodeContext context,
+            Capacity capacity,
+            HeldCopyStore store,
+            LeaseTable leases,
+            Reclaimer reclaimer,
+            CleanCopyHolder cleanCopies) {
         this.context = context;
         this.capacity = capacity;
         this.writeQueue = capacity.getWriteQueue();
         this.store = store;
         this.leases = leases;
+        this.cleanCopies = cleanCopies;
         this.reclaimer = reclaimer;
         this.incarnation = context.environment.random().nextLong(1, Long.MAX_VALUE);
     }
@@ -56,7 +64,8 @@ final class Admission {
                         ? Load.DISK_BUSY
                         : (int) Math.min(Load.DISK_BUSY - 1, getWaitNanos(false) / Durations.MILLISECOND),
                 getWindowBytes(),
-                context.environment.disk().getWriteBytesPerSecond());
+                context.environment.disk().getWriteBytesPerSecond(),
+                context.environment.cleanCopies().getMaxSlotBytes() > 0 ? getLendableMemoryBytes() : 0);
     }
 
     void onPut(NodeInfo owner, Put put) {
@@ -71,6 +80,10 @@ final class Admission {
             inboundBytes.subtract(length);
             sendReply(owner, put, result);
         };
+        if (put.target() == PutTarget.CLEAN_COPY) {
+            cleanCopies.storeCopy(put, getLendableMemoryBytes(), respond);
+            return;
+        }
         context.environment.processor().computeChecksum(put.data().share(), checksum -> {
             if (checksum == put.checksum()) {
                 admitPut(leases.renewLease(owner, put.ownerId(), put.leaseMillis()), put, respond);
@@ -149,9 +162,11 @@ final class Admission {
     }
 
     private long getMemoryFreeBytes(long diskFreeBytes) {
-        long lendableBytes =
-                reclaimer.getAdmissionLimitBytes() - capacity.getLentMemory().getUsedBytes();
-        return Math.max(0, Math.min(diskFreeBytes, Math.min(capacity.getPoolFreeBytes(), lendableBytes)));
+        return Math.min(diskFreeBytes, getLendableMemoryBytes());
+    }
+
+    private long getLendableMemoryBytes() {
+        return Math.max(0, reclaimer.getAdmissionLimitBytes() - capacity.getLentBytes());
     }
 
     private long getDiskFreeBytes() {

@@ -1,6 +1,7 @@
 package io.spongepool.core.holder;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteSemaphore;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
@@ -10,6 +11,7 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The role of a node that stores other nodes' chunks. */
@@ -19,6 +21,7 @@ public final class Holder {
     private final NodeContext context;
     private final HeldCopyStore store;
     private final LeaseTable leases;
+    private final CleanCopyHolder cleanCopies;
     private final Reclaimer reclaimer;
     private final Admission admission;
     private final DiskScrubber diskScrubber;
@@ -31,8 +34,9 @@ public final class Holder {
         this.store = new HeldCopyStore(context, capacity);
         this.leases = new LeaseTable(context, store);
         capacity.addWriteBackFailureListener(leases::onWriteBackFailure);
-        this.reclaimer = new Reclaimer(context, capacity, store, leases);
-        this.admission = new Admission(context, capacity, store, leases, reclaimer);
+        this.cleanCopies = new CleanCopyHolder(context, capacity);
+        this.reclaimer = new Reclaimer(context, capacity, store, leases, cleanCopies);
+        this.admission = new Admission(context, capacity, store, leases, reclaimer, cleanCopies);
         this.diskScrubber = new DiskScrubber(context, store, leases);
         this.periodicScrubber = new PeriodicScrubber(context, capacity, store, leases);
         this.memoryReadBuffers = new ByteSemaphore("memory read buffers", context.settings.getInboundBufferBytes() / 4);
@@ -48,7 +52,7 @@ public final class Holder {
     }
 
     public boolean hasLeases() {
-        return !leases.getLeases().isEmpty();
+        return !leases.getLeases().isEmpty() || !cleanCopies.isEmpty();
     }
 
     public HeldChunks describeHeldChunks() {
@@ -68,6 +72,8 @@ public final class Holder {
             onDelete(owner, delete);
         } else if (request instanceof PeerMessage.Renew renew) {
             context.send(owner, leases.reconcile(owner, renew, getLoad()));
+        } else if (request instanceof PeerMessage.RetainCleanCopies retain) {
+            cleanCopies.retainGroups(retain);
         } else if (request instanceof PeerMessage.Probe probe) {
             context.send(owner, new PeerMessage.LoadReply(probe.requestId(), getLoad()));
         }
@@ -75,6 +81,7 @@ public final class Holder {
 
     public void onTick() {
         leases.expireLeases();
+        cleanCopies.expireOwners();
         admission.onTick();
         reclaimer.onTick();
         diskScrubber.onTick();
@@ -104,14 +111,22 @@ public final class Holder {
 
     private void onGet(NodeInfo owner, PeerMessage.Get get) {
         HeldCopy copy = leases.findCopy(get.ownerId(), get.sequence());
-        if (copy == null || get.offset() < 0 || get.length() <= 0 || get.length() > copy.length - get.offset()) {
+        if (copy == null && cleanCopies.hasCopy(get)) {
+            int bytes = Math.max(0, get.length());
+            memoryReadBuffers.acquire(
+                    bytes,
+                    () -> cleanCopies.readCopy(
+                            get, createGetCallback(owner, get, () -> true, () -> memoryReadBuffers.release(bytes))));
+        } else if (copy == null || !get.isWithin(copy.length)) {
             sendGetFailure(owner, get, PeerMessage.GetError.MISSING);
         } else if (getReadBuffers(copy).getWaiterCount() >= MAX_QUEUED_READS) {
             sendGetFailure(owner, get, PeerMessage.GetError.BUSY);
         } else {
             int bytes = copy.state == HeldCopy.State.UNVERIFIED ? copy.length : get.length();
             ByteSemaphore buffers = getReadBuffers(copy);
-            buffers.acquire(bytes, () -> serveGet(owner, get, copy, () -> buffers.release(bytes)));
+            Callback<Payload> callback = createGetCallback(
+                    owner, get, () -> copy.state == HeldCopy.State.FREED, () -> buffers.release(bytes));
+            buffers.acquire(bytes, () -> store.read(copy, get.offset(), get.length(), callback));
         }
     }
 
@@ -120,25 +135,20 @@ public final class Holder {
         return copy.inMemory ? memoryReadBuffers : diskReadBuffers;
     }
 
-    private void serveGet(NodeInfo owner, PeerMessage.Get get, HeldCopy copy, Runnable onComplete) {
-        store.read(
-                copy,
-                get.offset(),
-                get.length(),
-                Callback.of(
-                        data -> {
-                            context.send(owner, new PeerMessage.GetReply(get.requestId(), getLoad(), data));
-                            onComplete.run();
-                        },
-                        failure -> {
-                            sendGetFailure(
-                                    owner,
-                                    get,
-                                    copy.state == HeldCopy.State.FREED
-                                            ? PeerMessage.GetError.MISSING
-                                            : PeerMessage.GetError.RETRY);
-                            onComplete.run();
-                        }));
+    private Callback<Payload> createGetCallback(
+            NodeInfo owner, PeerMessage.Get get, BooleanSupplier isMissing, Runnable onComplete) {
+        return Callback.of(
+                data -> {
+                    context.send(owner, new PeerMessage.GetReply(get.requestId(), getLoad(), data));
+                    onComplete.run();
+                },
+                failure -> {
+                    sendGetFailure(
+                            owner,
+                            get,
+                            isMissing.getAsBoolean() ? PeerMessage.GetError.MISSING : PeerMessage.GetError.RETRY);
+                    onComplete.run();
+                });
     }
 
     private void sendGetFailure(NodeInfo owner, PeerMessage.Get get, PeerMessage.GetError error) {
@@ -150,6 +160,8 @@ public final class Holder {
             HeldCopy copy = leases.findCopy(delete.ownerId(), sequence);
             if (copy != null) {
                 store.free(copy);
+            } else {
+                cleanCopies.deleteCopy(delete.ownerId(), sequence);
             }
         }
         context.send(owner, new PeerMessage.LoadReply(delete.requestId(), getLoad()));

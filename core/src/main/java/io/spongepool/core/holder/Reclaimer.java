@@ -24,6 +24,7 @@ public final class Reclaimer {
     private final Capacity capacity;
     private final HeldCopyStore store;
     private final LeaseTable leases;
+    private final CleanCopyHolder cleanCopies;
     private final Trigger progress;
 
     private long lendLimitBytes = Long.MAX_VALUE;
@@ -32,11 +33,17 @@ public final class Reclaimer {
     private long reclaimStartNanos = Durations.NEVER;
     private long lastRepeatNanos;
 
-    Reclaimer(NodeContext context, Capacity capacity, HeldCopyStore store, LeaseTable leases) {
+    Reclaimer(
+            NodeContext context,
+            Capacity capacity,
+            HeldCopyStore store,
+            LeaseTable leases,
+            CleanCopyHolder cleanCopies) {
         this.context = context;
         this.capacity = capacity;
         this.store = store;
         this.leases = leases;
+        this.cleanCopies = cleanCopies;
         this.progress = new Trigger(context.environment.scheduler(), this::requestAllMoves);
         context.problems.addSource(this::listProblems);
     }
@@ -54,6 +61,7 @@ public final class Reclaimer {
         if (!capacity.isPoolLimitKnown()) {
             return;
         }
+        cleanCopies.shrinkTo(getAdmissionLimitBytes() - capacity.getLentMemory().getUsedBytes());
         capacity.getLentMemory().setLimit(getAdmissionLimitBytes());
         boolean reclaiming = getUnreturnedBytes() > 0;
         if (reclaiming && reclaimStartNanos == Durations.NEVER) {

@@ -10,6 +10,7 @@ package io.spongepool.core.message;
  * @param diskQueueMillis the expected wait of a put to disk, or {@link #DISK_BUSY}
  * @param windowBytes the unanswered put bytes allowed to each owner; one chunk is always allowed
  * @param diskBytesPerSecond the rate at which the backlog shrinks
+ * @param cleanCopyFreeBytes free memory for clean copies, which need no disk
  */
 public record Load(
         long incarnation,
@@ -19,14 +20,15 @@ public record Load(
         long diskFreeBytes,
         int diskQueueMillis,
         int windowBytes,
-        long diskBytesPerSecond) {
+        long diskBytesPerSecond,
+        long cleanCopyFreeBytes) {
     /** The holder's own tasks or a reclaim need its disks. */
     public static final int DISK_BUSY = Integer.MAX_VALUE;
 
     /** Stands for the rate of a holder that does not report one. */
     public static final long DEFAULT_DISK_BYTES_PER_SECOND = 150 << 20;
 
-    public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0, DEFAULT_DISK_BYTES_PER_SECOND);
+    public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0, DEFAULT_DISK_BYTES_PER_SECOND, 0);
 
     /** Returns this load with a window of one chunk. */
     public Load withoutWindow() {
@@ -38,6 +40,7 @@ public record Load(
                 diskFreeBytes,
                 diskQueueMillis,
                 0,
-                diskBytesPerSecond);
+                diskBytesPerSecond,
+                cleanCopyFreeBytes);
     }
 }

@@ -32,7 +32,12 @@ public sealed interface PeerMessage {
         MEMORY,
         /** Sent only over protocol 1. It means the same as {@link #MEMORY}. */
         MEMORY_OWNER_BACKED,
-        DISK
+        DISK,
+        /**
+         * In memory that may be lost at any time, because the chunk is on its owner's disk. The stream is a group of {@link
+         * RetainCleanCopies}, and the put has no checksum.
+         */
+        CLEAN_COPY
     }
 
     /** A holder's admission decision. */
@@ -77,7 +82,11 @@ public sealed interface PeerMessage {
 
     record PutReply(long requestId, Load load, PutResult result) implements Reply {}
 
-    record Get(long requestId, long ownerId, long sequence, int offset, int length) implements PeerMessage {}
+    record Get(long requestId, long ownerId, long sequence, int offset, int length) implements PeerMessage {
+        public boolean isWithin(int copyLength) {
+            return offset >= 0 && length > 0 && length <= copyLength - offset;
+        }
+    }
 
     record GetReply(long requestId, Load load, Payload data) implements Reply {
         @Override
@@ -112,6 +121,9 @@ public sealed interface PeerMessage {
 
     /** Asks an owner to move copies off the sender. It has no answer; the holder repeats it. */
     record Evict(long ownerId, List<Long> sequences) implements PeerMessage {}
+
+    /** Renews the owner's clean copies in the given groups, and frees its others. It has no answer. */
+    record RetainCleanCopies(long ownerId, int leaseMillis, List<Long> groupIds) implements PeerMessage {}
 
     /** A node's periodic report to a tracker. It has no answer. */
     record Report(NodeSummary summary) implements PeerMessage {}

@@ -9,6 +9,7 @@ import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.ledger.LeaseRenewer;
 import io.spongepool.core.owner.ledger.RedundancyMonitor;
@@ -54,6 +55,7 @@ public final class Owner {
     private final WorkingSet workingSet;
     private final DeleteBatcher deletes;
     private final CopyLedger ledger;
+    private final CleanCopyTable cleanCopies;
     private final LeaseRenewer leases;
     private final RedundancyMonitor redundancy;
     private final Mover mover;
@@ -81,22 +83,24 @@ public final class Owner {
         membership.setSampleListener(workingSet::onSample);
         deletes = new DeleteBatcher(context, holders, identity);
         ledger = new CopyLedger(context, capacity, holders, deletes, progress);
+        cleanCopies = new CleanCopyTable(context, holders, workingSet, identity, deletes);
         leases = new LeaseRenewer(context, holders, identity, ledger, deletes);
         redundancy = new RedundancyMonitor(context, holders, identity, ledger);
         DestinationSelector selector = new DestinationSelector(context, capacity, workingSet);
-        mover = new Mover(context, capacity, holders, identity, ledger, deletes, selector, progress);
+        mover = new Mover(context, capacity, holders, identity, ledger, cleanCopies, deletes, selector, progress);
         sweep = new CapacitySweep(context, membership, requests, holders, workingSet, selector, this::onClusterFull);
         flusher = new StagingFlusher(
                 context,
                 ledger,
+                cleanCopies,
                 workingSet,
                 mover,
-                new PlacementState(context, capacity, ledger, selector, mover::countWaitingPlacements),
+                new PlacementState(context, capacity, ledger, cleanCopies, selector, mover::countWaitingPlacements),
                 progress);
         sessions = new SessionTable(context, this::releaseFile);
         appends = new AppendQueue(context, ledger, flusher, new TotalQuota(context, sessions), progress);
         cache = new ReadCache(context.settings.getReadBufferBytes());
-        CopyReader copyReader = new CopyReader(context, holders, identity, ledger);
+        CopyReader copyReader = new CopyReader(context, holders, identity, ledger, cleanCopies);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, cache);
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);
         relocator = new Relocator(context, ledger, selector, sweep, fetcher, mover, progress);
@@ -139,6 +143,7 @@ public final class Owner {
         holders.onTick();
         workingSet.onTick();
         leases.onTick();
+        cleanCopies.onTick();
         reader.onTick();
         repairer.onTick();
         updatePlacementRates();
@@ -221,7 +226,7 @@ public final class Owner {
     private void reserveDisksForTasks() {
         long diskBytes = 0;
         for (Session session : sessions.getSessions()) {
-            diskBytes += session.getStoredBytes().localDisk();
+            diskBytes += session.getBytesToRead().localDisk();
         }
         boolean waiting = capacity.getWriteQueue().getPendingBytes(true) > 0
                 && capacity.getWriteQueue().getBurstBytes(false) < 0;
@@ -264,6 +269,7 @@ public final class Owner {
             cancelMove(chunk);
         }
         file.forEachChunk(ledger::deleteChunk);
+        cleanCopies.forgetFile(file);
         reader.forgetFile(file);
         progress.request();
     }

@@ -1,5 +1,6 @@
 package io.spongepool.core.pool;
 
+import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.port.DiskStore;
@@ -21,6 +22,7 @@ public final class Capacity {
     private final DiskStore disk;
     private final CachedSlots localMemory;
     private final CachedSlots lentMemory;
+    private final ByteCounter cleanCopyBytes = new ByteCounter("clean copies");
     private final ReleaseBudget budget;
     private final WriteQueue writeQueue;
     private final List<Consumer<Set<Long>>> writeBackFailureListeners = new ArrayList<>();
@@ -58,6 +60,15 @@ public final class Capacity {
         return lentMemory;
     }
 
+    public ByteCounter getCleanCopyBytes() {
+        return cleanCopyBytes;
+    }
+
+    /** Returns the memory of other nodes' chunks and clean copies. */
+    public long getLentBytes() {
+        return lentMemory.getUsedBytes() + cleanCopyBytes.get();
+    }
+
     public WriteQueue getWriteQueue() {
         return writeQueue;
     }
@@ -85,6 +96,7 @@ public final class Capacity {
         writeQueue.startWrites();
     }
 
+    /** Returns the memory for the node's own chunks, which displace clean copies. */
     public long getPoolFreeBytes() {
         return Math.max(0, poolLimitBytes - localMemory.getUsedBytes() - lentMemory.getUsedBytes());
     }
@@ -133,8 +145,9 @@ public final class Capacity {
     public void updateGauges() {
         context.metrics.set(Metric.POOL_LIMIT_BYTES, poolLimitBytes);
         context.metrics.set(Metric.LOCAL_MEMORY_BYTES, localMemory.getUsedBytes());
-        context.metrics.set(Metric.LENT_BYTES, lentMemory.getUsedBytes());
-        context.metrics.set(Metric.LENT_RESIDENT_BYTES, lentMemory.getUsedBytes());
+        context.metrics.set(Metric.LENT_BYTES, getLentBytes());
+        context.metrics.set(Metric.CLEAN_COPY_BYTES, cleanCopyBytes.get());
+        context.metrics.set(Metric.LENT_RESIDENT_BYTES, getLentBytes());
         context.metrics.set(Metric.DISK_AVAILABLE_BYTES, getDiskFreeBytes());
         context.metrics.set(Metric.DISK_LENDABLE_BYTES, getLendableDiskBytes());
         context.metrics.set(Metric.DISK_WRITE_BYTES_PER_SECOND, disk.getWriteBytesPerSecond());

@@ -6,6 +6,8 @@ import java.util.random.RandomGenerator;
  * Everything outside the state machines.
  *
  * @param localMemory staging
+ * @param cleanCopies copies of chunks that are on their owners' disks
+ *
  */
 public record Environment(
         Scheduler scheduler,
@@ -14,6 +16,7 @@ public record Environment(
         MemoryStore localMemory,
 
         DiskStore disk,
+        DiscardableStore cleanCopies,
         MetadataLog metadataLog,
         PayloadProcessor processor,
         ProcessMonitor processMonitor,

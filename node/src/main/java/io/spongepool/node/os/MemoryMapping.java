@@ -22,7 +22,8 @@ public final class MemoryMapping implements AutoCloseable {
         REMOVE(9),
         HUGEPAGE(14),
         NOHUGEPAGE(15),
-        DONTDUMP(16);
+        DONTDUMP(16),
+        POPULATE_WRITE(23);
 
         private final int value;
 

@@ -28,7 +28,8 @@ enum FrameType {
     SESSIONS_REQUEST,
     SESSIONS_REPLY,
     END_SESSION,
-    DISMISS;
+    DISMISS,
+    RETAIN_CLEAN_COPIES;
 
     /** Returns the first protocol version that has this type. */
     int getMinVersion() {

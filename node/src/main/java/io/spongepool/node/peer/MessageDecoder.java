@@ -96,6 +96,8 @@ final class MessageDecoder {
                 new PeerMessage.Renew(readLong(), readLong(), readLeaseMillis(), readLong(), readLong(), readLong());
             case INVENTORY ->
                 new PeerMessage.Inventory(readLong(), readLoad(), readLong(), readSequences(), readSequences());
+            case RETAIN_CLEAN_COPIES ->
+                new PeerMessage.RetainCleanCopies(readLong(), readLeaseMillis(), readSequences());
             case EVICT -> new PeerMessage.Evict(readLong(), readSequences());
             case REPORT -> new PeerMessage.Report(readSummary());
             case SAMPLE_REQUEST ->
@@ -155,7 +157,8 @@ final class MessageDecoder {
                 readLong(),
                 readInt(),
                 readInt(),
-                version >= 2 ? readLong() : Load.DEFAULT_DISK_BYTES_PER_SECOND);
+                version >= 2 ? readLong() : Load.DEFAULT_DISK_BYTES_PER_SECOND,
+                version >= 2 ? readLong() : 0);
     }
 
     private NodeSummary readSummary() {

@@ -56,6 +56,10 @@ final class MessageEncoder {
             output.writeLong(renew.requestId()).writeLong(renew.ownerId()).writeInt(renew.leaseMillis());
             output.writeLong(renew.start()).writeLong(renew.horizon()).writeLong(renew.digest());
             return FrameType.RENEW;
+        } else if (message instanceof PeerMessage.RetainCleanCopies retain) {
+            output.writeLong(retain.ownerId()).writeInt(retain.leaseMillis());
+            writeList(retain.groupIds(), output::writeLong);
+            return FrameType.RETAIN_CLEAN_COPIES;
         } else if (message instanceof PeerMessage.Evict evict) {
             output.writeLong(evict.ownerId());
             writeList(evict.sequences(), output::writeLong);
@@ -155,7 +159,7 @@ final class MessageEncoder {
         output.writeLong(load.memoryFreeBytes()).writeLong(version >= 2 ? load.burstBytes() : 0);
         output.writeLong(load.diskFreeBytes()).writeInt(load.diskQueueMillis()).writeInt(load.windowBytes());
         if (version >= 2) {
-            output.writeLong(load.diskBytesPerSecond());
+            output.writeLong(load.diskBytesPerSecond()).writeLong(load.cleanCopyFreeBytes());
         }
     }
 

@@ -29,7 +29,7 @@ import java.util.Random;
 /** Sample messages and byte streams. */
 final class TestMessages {
     static final NodeInfo NODE = new NodeInfo("mock-peer", "machine-é", "/rack-1");
-    static final Load LOAD = new Load(-1, 2, 3, 4, 5, 6, 7, 8);
+    static final Load LOAD = new Load(-1, 2, 3, 4, 5, 6, 7, 8, 9);
     private static final List<SessionStatus> SESSIONS = List.of(new SessionStatus(
             new SessionId(1, 2), "任务", 3, 4, 5, new TierBytes(6, 7, 8, 9), new TierBytes(10, 11, 12, 13)));
 
@@ -74,6 +74,7 @@ final class TestMessages {
                         LOAD,
                         new Reconciliation(2, 3, 4, 5),
                         new HeldChunks(List.of(new HeldChunks.LeaseOwner(6, "owner")), 7)),
+                new PeerMessage.RetainCleanCopies(1, 2, List.of(3L, 4L)),
                 new PeerMessage.SessionsRequest(1),
                 new PeerMessage.SessionsReply(1, LOAD, SESSIONS),
                 new PeerMessage.EndSession(1, new SessionId(2, 3)),

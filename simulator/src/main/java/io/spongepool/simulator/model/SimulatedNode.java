@@ -38,6 +38,7 @@ public final class SimulatedNode implements EventLog {
     public final SimulatedMemory localMemory;
 
     public final SimulatedDisk disk;
+    public final SimulatedCleanCopies cleanCopies = new SimulatedCleanCopies(this);
     public final SimulatedLog log;
     final StorageAudit audit = new StorageAudit(this);
     public final Traffic traffic = new Traffic();
@@ -97,6 +98,7 @@ public final class SimulatedNode implements EventLog {
                         (address, message) -> network.send(this, address, message),
                         localMemory,
                         disk,
+                        cleanCopies,
                         log,
                         process,
                         (processId, startTime) -> tasks.containsKey(processId),
@@ -108,6 +110,7 @@ public final class SimulatedNode implements EventLog {
 
     public void kill() {
         process.kill();
+        cleanCopies.erase();
     }
 
     /** Runs {@code action} on the current process's executor, unless the process dies first. */
@@ -120,6 +123,11 @@ public final class SimulatedNode implements EventLog {
     long getMaxUnwrittenBytes() {
         long backingBytes = Durations.getBytesIn(settings.getBackingTime().toNanos(), hardware.diskRate());
         return Math.max(8L * settings.getChunkBytes(), Math.min(hardware.dirtyBytes(), backingBytes));
+    }
+
+    /** Returns the memory that the node really lends. */
+    public long getLentBytes() {
+        return disk.getLentBytes() + cleanCopies.getUsedBytes();
     }
 
     SimulatedNode getPeer(String address) {

@@ -3,6 +3,7 @@ package io.spongepool.simulator.model;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.ChunkStore;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -113,6 +114,10 @@ public abstract class SlotStore implements ChunkStore {
         node.audit.addCopies(slot.content, -1);
         node.audit.addCopies(content, 1);
         slot.content = content;
+    }
+
+    Collection<Slot> getSlots() {
+        return slots.values();
     }
 
     Slot getSlot(long address) {

@@ -44,9 +44,12 @@ public final class LeaseRenewer {
         return (int) Math.min(Integer.MAX_VALUE, settings.getLeaseDuration().toMillis());
     }
 
+    static long getIntervalNanos(CoreSettings settings) {
+        return Math.min(MAX_INTERVAL_NANOS, settings.getLeaseDuration().toNanos() / RENEWALS_PER_LEASE);
+    }
+
     public void onTick() {
-        long intervalNanos =
-                Math.min(MAX_INTERVAL_NANOS, context.settings.getLeaseDuration().toNanos() / RENEWALS_PER_LEASE);
+        long intervalNanos = getIntervalNanos(context.settings);
         long now = context.getNanos();
         for (RemoteHolder holder : holders.getHolders()) {
             if (holder.getLease().isRenewalDue(now, intervalNanos)) {

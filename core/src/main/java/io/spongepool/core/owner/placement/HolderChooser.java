@@ -2,6 +2,7 @@ package io.spongepool.core.owner.placement;
 
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.WeightedDraw;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.PeerMessage.PutTarget;
 import io.spongepool.core.owner.peer.RemoteHolder;
@@ -123,18 +124,7 @@ final class HolderChooser {
     }
 
     private <T> T drawWeighted(List<T> candidates, ToLongFunction<T> weight) {
-        double total = 0;
-        for (T candidate : candidates) {
-            total += (double) weight.applyAsLong(candidate);
-        }
-        double remaining = context.environment.random().nextDouble() * total;
-        for (T candidate : candidates) {
-            remaining -= (double) weight.applyAsLong(candidate);
-            if (remaining < 0) {
-                return candidate;
-            }
-        }
-        return candidates.get(0);
+        return WeightedDraw.draw(context.environment.random(), candidates, weight);
     }
 
     private static List<RemoteHolder> filter(List<RemoteHolder> holders, Predicate<RemoteHolder> predicate) {

@@ -16,6 +16,8 @@ public final class PlacementPlanner {
     /** What to do with the next chunks. */
     public enum Action {
         LOCAL,
+        /** To the local disks, with a copy in remote memory for the read. */
+        LOCAL_WITH_CLEAN_COPY,
         STRIPE,
         WAIT,
         NO_SPACE
@@ -43,6 +45,7 @@ public final class PlacementPlanner {
      * The inputs of a decision.
      *
      * @param localContended whether other jobs use the local disks
+     * @param cleanCopyPossible whether a holder has memory for a clean copy
      * @param storedBytes what the session has yet to read back
      * @param backlogged whether the session writes faster than its chunks are placed
      */
@@ -50,6 +53,7 @@ public final class PlacementPlanner {
             Path local,
             Path remote,
             boolean localContended,
+            boolean cleanCopyPossible,
             long linkBytesPerSecond,
             TierBytes storedBytes,
             boolean backlogged,
@@ -60,7 +64,13 @@ public final class PlacementPlanner {
     public static Action planNextChunks(Snapshot snapshot) {
         Path local = snapshot.local();
         Path remote = snapshot.remote();
-        Action toLocal = selectAction(local, Action.LOCAL);
+        // A merge reads both paths at once, so a byte delays it only if its path takes the longer to read.
+        double readSecondsGap = getLocalReadSeconds(snapshot) - getRemoteReadSeconds(snapshot);
+        boolean cleanCopyGains = snapshot.cleanCopyPossible()
+                && !local.hasMemory()
+                && readSecondsGap > 0
+                && snapshot.linkBytesPerSecond() > local.bytesPerSecond();
+        Action toLocal = selectAction(local, cleanCopyGains ? Action.LOCAL_WITH_CLEAN_COPY : Action.LOCAL);
         Action toRemote = selectAction(remote, Action.STRIPE);
         if (toLocal == Action.NO_SPACE || toRemote == Action.NO_SPACE) {
             return toLocal == Action.NO_SPACE ? toRemote : toLocal;
@@ -71,13 +81,13 @@ public final class PlacementPlanner {
         if (local.hasMemory() && local.availability() == Availability.IMMEDIATE) {
             return toLocal;
         }
-        // A merge reads both paths at once, so a byte delays it only if its path takes the longer to read. A path that
-        // is the faster writer saves more than that delay.
-        double readSecondsGap = getLocalReadSeconds(snapshot) - getRemoteReadSeconds(snapshot);
+        // A path that is the faster writer saves more than any delay of the read.
         boolean localFaster = local.bytesPerSecond() >= remote.bytesPerSecond();
         boolean localGains = localFaster
                 || (!snapshot.localContended()
-                        && (local.hasMemory() || readSecondsGap <= 0)
+                        && (local.hasMemory()
+                                || readSecondsGap <= 0
+                                || (cleanCopyGains && remote.bytesPerSecond() < snapshot.linkBytesPerSecond() / 2))
                         && (!remote.hasMemory()
                                 || local.bytesPerSecond() * MAX_SUPPLEMENT_RATE_RATIO >= remote.bytesPerSecond()));
         boolean remoteGains = !localFaster

@@ -3,6 +3,7 @@ package io.spongepool.core.owner.placement;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.placement.PlacementPlanner.Action;
 import io.spongepool.core.owner.placement.PlacementPlanner.Availability;
@@ -25,6 +26,7 @@ public final class PlacementState {
     private final NodeContext context;
     private final Capacity capacity;
     private final CopyLedger ledger;
+    private final CleanCopyTable cleanCopies;
     private final DestinationSelector selector;
     private final IntSupplier waitingPlacementCount;
     private final StripeWindow window;
@@ -37,11 +39,13 @@ public final class PlacementState {
             NodeContext context,
             Capacity capacity,
             CopyLedger ledger,
+            CleanCopyTable cleanCopies,
             DestinationSelector selector,
             IntSupplier waitingPlacementCount) {
         this.context = context;
         this.capacity = capacity;
         this.ledger = ledger;
+        this.cleanCopies = cleanCopies;
         this.selector = selector;
         this.waitingPlacementCount = waitingPlacementCount;
         this.window = new StripeWindow(context);
@@ -82,8 +86,9 @@ public final class PlacementState {
                 new PlacementPlanner.Path(
                         getStripeAvailability(width, local), remoteMemory, window.getBytesPerSecond()),
                 context.environment.disk().isContended(),
+                !local.hasMemory() && local.availability() == Availability.OPEN && cleanCopies.canCopy(chunk),
                 context.settings.getLinkBytesPerSecond(),
-                session.getStoredBytes(),
+                session.getBytesToRead(),
                 session.getStagedBytes().get() > ledger.getStagingShareBytes() / 2,
                 context.settings.isTierOrderStrict()));
         return new Decision(action, width, local.hasMemory());

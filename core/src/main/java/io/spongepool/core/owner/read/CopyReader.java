@@ -10,12 +10,14 @@ import io.spongepool.core.log.Location;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.PeerMessage.GetError;
+import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,15 +44,22 @@ public final class CopyReader {
     private final HolderTable holders;
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
+    private final CleanCopyTable cleanCopies;
     private final Map<ChunkRange, List<Waiter>> pendingReads = new HashMap<>();
     private final Map<NodeInfo, ReadSource> holderSources = new HashMap<>();
     private final ReadSource diskSource;
 
-    public CopyReader(NodeContext context, HolderTable holders, OwnerIdentity identity, CopyLedger ledger) {
+    public CopyReader(
+            NodeContext context,
+            HolderTable holders,
+            OwnerIdentity identity,
+            CopyLedger ledger,
+            CleanCopyTable cleanCopies) {
         this.context = context;
         this.holders = holders;
         this.identity = identity;
         this.ledger = ledger;
+        this.cleanCopies = cleanCopies;
         this.diskSource = new ReadSource(context, this::getDiskWindowBytes);
     }
 
@@ -81,6 +90,11 @@ public final class CopyReader {
             return holderSources.get(remote.holder());
         }
         return chunk.getLocation().tier() == Tier.LOCAL_DISK ? diskSource : null;
+    }
+
+    /** Makes later reads of {@code chunk} use its committed location. */
+    void discardCleanCopy(Chunk chunk) {
+        cleanCopies.discardCopy(chunk);
     }
 
     void onTick() {
@@ -135,7 +149,12 @@ public final class CopyReader {
                     .readCached(
                             slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
         } else if (location instanceof Location.LocalDisk slot) {
-            readDiskCopy(range, slot, tryCancel, Callback.of(callback::onSuccess, onDamage));
+            CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(chunk);
+            if (cleanCopy == null) {
+                readDiskCopy(range, slot, tryCancel, Callback.of(callback::onSuccess, onDamage));
+            } else {
+                new CleanCopyRead(range, cleanCopy, tryCancel, callback).start();
+            }
         } else if (location instanceof Location.Remote remote) {
             readRemoteCopy(range, remote, tryCancel, Callback.of(callback::onSuccess, onFailure));
         } else {
@@ -169,6 +188,54 @@ public final class CopyReader {
                 context.schedule(0, () -> completion.onFailure(CANCELED));
             }
         });
+    }
+
+    /** Reads a clean copy, and the disk instead if the copy is gone or its holder is slow. */
+    private final class CleanCopyRead {
+        private final ChunkRange range;
+        private final CleanCopyTable.Copy copy;
+        private final BooleanSupplier tryCancel;
+        private final Callback<Payload> callback;
+        private boolean finished;
+
+        CleanCopyRead(
+                ChunkRange range, CleanCopyTable.Copy copy, BooleanSupplier tryCancel, Callback<Payload> callback) {
+            this.range = range;
+            this.copy = copy;
+            this.tryCancel = tryCancel;
+            this.callback = callback;
+        }
+
+        void start() {
+            readRemoteCopy(
+                    range,
+                    new Location.Remote(copy.holder(), copy.sequence(), true),
+                    () -> finished,
+                    Callback.of(this::onSuccess, failure -> readDisk()));
+            holders.watchRequest(holders.getOrCreate(copy.holder()), () -> !finished, this::readDisk);
+        }
+
+        private void onSuccess(Payload data) {
+            if (finished) {
+                data.release();
+                return;
+            }
+            finished = true;
+            context.metrics.add(Metric.CLEAN_COPY_READ_BYTES_TOTAL, range.length());
+            // Spills are read once, so the memory can serve another task.
+            if (range.getFileEnd() == range.chunk().getEndOffset()) {
+                cleanCopies.discardCopy(range.chunk());
+            }
+            callback.onSuccess(data);
+        }
+
+        private void readDisk() {
+            if (!finished) {
+                finished = true;
+                cleanCopies.discardCopy(range.chunk());
+                readCurrentCopy(range, tryCancel, callback);
+            }
+        }
     }
 
     private static Failure createHolderFailure(RemoteHolder holder, String problem) {

@@ -49,6 +49,9 @@ public final class RangeFetcher {
 
     /** Fetches {@code range}. The callback runs in a later task. */
     public void fetchRange(ChunkRange range, Mode mode, Callback<Payload> callback) {
+        if (mode != Mode.READ) {
+            copyReader.discardCleanCopy(range.chunk());
+        }
         new Round(range, mode, context.getRunningNanos(), 0, callback).start();
     }
 

@@ -5,6 +5,7 @@ import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.Tier;
 import io.spongepool.protocol.TierBytes;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,6 +41,7 @@ public final class Session {
     /** The same for all sessions of this session's user. */
     final ByteCounter userMemoryBytes;
 
+    private final ByteCounter cleanCopyBytes = new ByteCounter("session clean copies");
     private TierBytes writtenBytes = TierBytes.ZERO;
     private TierBytes storedBytes = TierBytes.ZERO;
 
@@ -124,6 +126,17 @@ public final class Session {
     public boolean isWithinQuota(CoreSettings settings, long additionalBytes) {
         return memoryBytes.get() + additionalBytes <= settings.getSessionMemoryQuotaBytes()
                 && userMemoryBytes.get() + additionalBytes <= settings.getUserMemoryQuotaBytes();
+    }
+
+    public void chargeCleanCopy(long delta) {
+        cleanCopyBytes.add(delta);
+        chargeMemory(delta);
+    }
+
+    /** Returns the stored bytes by the tier from which they will be read. */
+    public TierBytes getBytesToRead() {
+        long copiedBytes = Math.min(cleanCopyBytes.get(), storedBytes.localDisk());
+        return storedBytes.plus(Tier.LOCAL_DISK, -copiedBytes).plus(Tier.REMOTE_MEMORY, copiedBytes);
     }
 
     public void chargeMemory(long delta) {

@@ -63,6 +63,16 @@ public final class AppendQueue {
     }
 
     public void admitAppends() {
+        admitAppends(null);
+    }
+
+    /** Refuses all queued appends that still lack staging space. */
+    public void refuseBlockedAppends(String reason) {
+        admitAppends(reason);
+        progress.request();
+    }
+
+    private void admitAppends(@Nullable String refusalReason) {
         blockedSessions.clear();
         if (queues.isEmpty()) {
             return;
@@ -83,6 +93,14 @@ public final class AppendQueue {
                     ? null
                     : new StagingWrite(context, ledger, append, concurrent ? append.offset() : file.getLength());
             if (write != null && !hasStagingSpace(session, write.getRequiredBytes(), promisedBytes)) {
+                // A client seals a file at the length acknowledged before a refusal, so no later success may follow.
+                if (refusalReason != null && !concurrent) {
+                    if (removeHead(session)) {
+                        sessions.add(session);
+                    }
+                    refuseAppend(append, refusalReason);
+                    continue;
+                }
                 blockedSessions.add(session);
                 promisedBytes += isOverShare(session) ? 0 : write.getRequiredBytes();
                 continue;
@@ -100,20 +118,6 @@ public final class AppendQueue {
                 append.succeed();
             }
         }
-    }
-
-    /** Refuses the appends that the last {@link #admitAppends} left waiting. */
-    public void refuseBlockedAppends(String reason) {
-        for (Session session : blockedSessions) {
-            Append append = requireNonNull(queues.get(session)).element();
-            // A client seals a file at the length acknowledged before a refusal, so no later success may follow.
-            if (!append.file().isAppending()) {
-                removeHead(session);
-                refuseAppend(append, reason);
-                progress.request();
-            }
-        }
-        blockedSessions.clear();
     }
 
     private Deque<Append> getQueue(Append append) {

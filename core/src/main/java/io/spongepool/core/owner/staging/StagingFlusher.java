@@ -6,6 +6,7 @@ import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
+import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.WorkingSet;
 import io.spongepool.core.owner.placement.PlacementPlanner;
@@ -31,6 +32,7 @@ public final class StagingFlusher {
 
     private final NodeContext context;
     private final CopyLedger ledger;
+    private final CleanCopyTable cleanCopies;
     private final WorkingSet workingSet;
     private final Mover mover;
     private final PlacementState placement;
@@ -48,12 +50,14 @@ public final class StagingFlusher {
     public StagingFlusher(
             NodeContext context,
             CopyLedger ledger,
+            CleanCopyTable cleanCopies,
             WorkingSet workingSet,
             Mover mover,
             PlacementState placement,
             Trigger progress) {
         this.context = context;
         this.ledger = ledger;
+        this.cleanCopies = cleanCopies;
         this.workingSet = workingSet;
         this.mover = mover;
         this.placement = placement;
@@ -175,7 +179,8 @@ public final class StagingFlusher {
         PlacementState.Decision decision =
                 placement.decidePlacement(file.getReadyChunks().element(), slotBytes);
         switch (decision.action()) {
-            case LOCAL -> placeLocally(file.getReadyChunks().remove(), decision.inMemory());
+            case LOCAL, LOCAL_WITH_CLEAN_COPY ->
+                placeLocally(file.getReadyChunks().remove(), decision);
             case STRIPE -> placeStripe(file, decision.width());
             case NO_SPACE, WAIT -> {
                 unplaceableSlotBytes = slotBytes;
@@ -187,8 +192,9 @@ public final class StagingFlusher {
         return decision.action();
     }
 
-    private void placeLocally(Chunk chunk, boolean inMemory) {
-        Move.Purpose purpose = inMemory ? Move.Purpose.LOCAL_MEMORY_PLACEMENT : Move.Purpose.LOCAL_DISK_PLACEMENT;
+    private void placeLocally(Chunk chunk, PlacementState.Decision decision) {
+        Move.Purpose purpose =
+                decision.inMemory() ? Move.Purpose.LOCAL_MEMORY_PLACEMENT : Move.Purpose.LOCAL_DISK_PLACEMENT;
         placement.addLocalPlacementBytes(chunk.getSlotBytes());
         Callback<Move> completion =
                 trackPlacement(List.of(chunk), () -> placement.addLocalPlacementBytes(-chunk.getSlotBytes()));
@@ -198,7 +204,14 @@ public final class StagingFlusher {
                         chunk.getStagingSlot().address(),
                         0,
                         chunk.getLength(),
-                        Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
+                        Callback.of(
+                                data -> {
+                                    if (decision.action() == PlacementPlanner.Action.LOCAL_WITH_CLEAN_COPY) {
+                                        cleanCopies.startCopy(chunk, data.share());
+                                    }
+                                    mover.moveChunk(chunk, purpose, data, completion);
+                                },
+                                completion::onFailure));
     }
 
     private void placeStripe(OwnedFile file, int width) {

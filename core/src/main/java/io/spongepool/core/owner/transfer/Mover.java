@@ -14,6 +14,7 @@ import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.PeerMessage.PutResult;
 import io.spongepool.core.message.PeerMessage.PutTarget;
+import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.ledger.LeaseRenewer;
 import io.spongepool.core.owner.peer.DeleteBatcher;
@@ -47,6 +48,7 @@ public final class Mover {
     private final HolderTable holders;
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
+    private final CleanCopyTable cleanCopies;
     private final DeleteBatcher deletes;
     private final DestinationSelector selector;
     private final Trigger progress;
@@ -58,6 +60,7 @@ public final class Mover {
             HolderTable holders,
             OwnerIdentity identity,
             CopyLedger ledger,
+            CleanCopyTable cleanCopies,
             DeleteBatcher deletes,
             DestinationSelector selector,
             Trigger progress) {
@@ -66,6 +69,7 @@ public final class Mover {
         this.holders = holders;
         this.identity = identity;
         this.ledger = ledger;
+        this.cleanCopies = cleanCopies;
         this.deletes = deletes;
         this.selector = selector;
         this.progress = progress;
@@ -174,7 +178,7 @@ public final class Mover {
                 .submitWrite(
                         WriteQueue.Kind.of(true, inMemory),
                         move.getData().share(),
-                        StreamIds.getLocalStreamId(chunk, context.settings),
+                        StreamIds.getLocalStreamId(chunk, cleanCopies.hasCopy(chunk), context.settings),
                         Callback.of(address -> onStored(move, new Location.LocalDisk(address, inMemory)), failure -> {
                             ledger.unreserveCopy(chunk, reservation);
                             capacity.recordDiskFailure();

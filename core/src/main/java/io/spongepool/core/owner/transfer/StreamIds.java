@@ -15,11 +15,13 @@ final class StreamIds {
 
     private StreamIds() {}
 
-    static long getLocalStreamId(Chunk chunk, CoreSettings settings) {
+    /** Chunks with a clean copy are kept apart, so that reading ahead in the others does not read them too. */
+    static long getLocalStreamId(Chunk chunk, boolean hasCleanCopy, CoreSettings settings) {
         OwnedFile file = chunk.getFile();
-        return file.isSealed() && file.getLength() < settings.getChunkBytes()
+        long streamId = file.isSealed() && file.getLength() < settings.getChunkBytes()
                 ? SHARED_STREAM_ID
                 : ((file.getSession().getNumber() + 1) << Integer.SIZE) + file.getId();
+        return hasCleanCopy ? ~streamId : streamId;
     }
 
     /** A holder gets few chunks of each file, so a session has one stream there. */

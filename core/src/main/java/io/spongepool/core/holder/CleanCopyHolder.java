@@ -1,0 +1,161 @@
+package io.spongepool.core.holder;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.port.DiscardableStore;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds copies of chunks that are on their owners' disks, and saves those disks the reads. Losing one costs only time,
+ * so it has no parity, no log record and no place in a lease's inventory. See journal/clean-copies.md.
+ */
+final class CleanCopyHolder {
+    private static final long UNWRITTEN = -1;
+
+    private static final class Copy {
+        final Map<Long, Copy> ownerCopies;
+        final long sequence;
+        final long groupId;
+        final int length;
+        long address = UNWRITTEN;
+
+        Copy(Map<Long, Copy> ownerCopies, PeerMessage.Put put) {
+            this.ownerCopies = ownerCopies;
+            this.sequence = put.sequence();
+            this.groupId = put.streamId();
+            this.length = put.data().length();
+        }
+    }
+
+    private static final class OwnerCopies {
+        final Map<Long, Copy> copies = new LinkedHashMap<>();
+        long expiryNanos;
+    }
+
+    private final NodeContext context;
+    private final DiscardableStore store;
+    private final ByteCounter usedBytes;
+    private final Map<Long, OwnerCopies> owners = new LinkedHashMap<>();
+    /** Oldest first. */
+    private final Set<Copy> copies = new LinkedHashSet<>();
+
+    CleanCopyHolder(NodeContext context, Capacity capacity) {
+        this.context = context;
+        this.store = context.environment.cleanCopies();
+        this.usedBytes = capacity.getCleanCopyBytes();
+    }
+
+    boolean isEmpty() {
+        return copies.isEmpty();
+    }
+
+    /** Stores the copy of {@code put} if it fits in {@code freeBytes}. */
+    void storeCopy(PeerMessage.Put put, long freeBytes, Consumer<PeerMessage.PutResult> respond) {
+        int length = put.data().length();
+        if (length > Math.min(freeBytes, store.getMaxSlotBytes()) || findCopy(put.ownerId(), put.sequence()) != null) {
+            put.release();
+            respond.accept(PeerMessage.PutResult.FULL);
+            return;
+        }
+        Copy copy = new Copy(renewOwner(put.ownerId(), put.leaseMillis()).copies, put);
+        copy.ownerCopies.put(copy.sequence, copy);
+        copies.add(copy);
+        usedBytes.add(length);
+        store.write(
+                put.data(),
+                Callback.of(
+                        address -> {
+                            copy.address = address;
+                            if (!copies.contains(copy)) {
+                                store.free(address);
+                            }
+                            respond.accept(PeerMessage.PutResult.STORED_IN_MEMORY);
+                        },
+                        failure -> {
+                            freeCopy(copy);
+                            respond.accept(PeerMessage.PutResult.FULL);
+                        }));
+    }
+
+    boolean hasCopy(PeerMessage.Get get) {
+        return findCopy(get.ownerId(), get.sequence()) != null;
+    }
+
+    void readCopy(PeerMessage.Get get, Callback<Payload> callback) {
+        Copy copy = findCopy(get.ownerId(), get.sequence());
+        if (copy == null || copy.address == UNWRITTEN || !get.isWithin(copy.length)) {
+            callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "The clean copy does not have the range"));
+            return;
+        }
+        store.read(copy.address, get.offset(), get.length(), Callback.of(callback::onSuccess, failure -> {
+            freeCopy(copy);
+            callback.onFailure(failure);
+        }));
+    }
+
+    void deleteCopy(long ownerId, long sequence) {
+        Copy copy = findCopy(ownerId, sequence);
+        if (copy != null) {
+            freeCopy(copy);
+        }
+    }
+
+    void retainGroups(PeerMessage.RetainCleanCopies request) {
+        Set<Long> groupIds = new HashSet<>(request.groupIds());
+        renewOwner(request.ownerId(), request.leaseMillis()).copies.values().stream()
+                .filter(copy -> !groupIds.contains(copy.groupId))
+                .toList()
+                .forEach(this::freeCopy);
+    }
+
+    /** Frees the oldest copies until the rest fit in {@code limitBytes}. */
+    void shrinkTo(long limitBytes) {
+        while (usedBytes.get() > limitBytes && !copies.isEmpty()) {
+            freeCopy(copies.iterator().next());
+        }
+    }
+
+    void expireOwners() {
+        owners.values().removeIf(owner -> {
+            if (owner.expiryNanos < context.getRunningNanos()) {
+                List.copyOf(owner.copies.values()).forEach(this::freeCopy);
+            }
+            return owner.copies.isEmpty();
+        });
+    }
+
+    private OwnerCopies renewOwner(long ownerId, int leaseMillis) {
+        context.ticker.markActive();
+        OwnerCopies owner = owners.computeIfAbsent(ownerId, unused -> new OwnerCopies());
+        owner.expiryNanos = context.getRunningNanos() + leaseMillis * Durations.MILLISECOND;
+        return owner;
+    }
+
+    private @Nullable Copy findCopy(long ownerId, long sequence) {
+        OwnerCopies owner = owners.get(ownerId);
+        return owner == null ? null : owner.copies.get(sequence);
+    }
+
+    private void freeCopy(Copy copy) {
+        if (copies.remove(copy)) {
+            copy.ownerCopies.remove(copy.sequence);
+            usedBytes.subtract(copy.length);
+            if (copy.address != UNWRITTEN) {
+                store.free(copy.address);
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+package io.spongepool.core.owner.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.common.WeightedDraw;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.owner.peer.DeleteBatcher;
+import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.peer.RemoteHolder;
+import io.spongepool.core.owner.peer.WorkingSet;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.OwnedFile;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends copies of chunks that go to the local disks to holders' memory too, so that they are read at the link's rate. A
+ * holder may lose such a copy at any time, and a restart forgets them all. See journal/clean-copies.md.
+ */
+public final class CleanCopyTable {
+    /** Beyond this many unanswered puts the link is the limit, and a copy would gain nothing. */
+    private static final int MAX_PUT_COUNT = 32;
+
+    /** Where a chunk's clean copy is. */
+    public record Copy(NodeInfo holder, long sequence) {}
+
+    /** The copies of one file, which holders know as a group. */
+    private record Group(long id, Map<Chunk, Copy> copies, Set<NodeInfo> holders) {}
+
+    private static final class HolderGroups {
+        final Set<Long> groupIds = new LinkedHashSet<>();
+        long renewalNanos;
+    }
+
+    private final NodeContext context;
+    private final HolderTable holders;
+    private final WorkingSet workingSet;
+    private final OwnerIdentity identity;
+    private final DeleteBatcher deletes;
+    private final Map<OwnedFile, Group> groups = new HashMap<>();
+    private final Map<NodeInfo, HolderGroups> groupsByHolder = new LinkedHashMap<>();
+    private final Set<Copy> unansweredPuts = new HashSet<>();
+
+    public CleanCopyTable(
+            NodeContext context,
+            HolderTable holders,
+            WorkingSet workingSet,
+            OwnerIdentity identity,
+            DeleteBatcher deletes) {
+        this.context = context;
+        this.holders = holders;
+        this.workingSet = workingSet;
+        this.identity = identity;
+        this.deletes = deletes;
+    }
+
+    /** Returns whether {@link #startCopy} would probably find room for {@code chunk}. */
+    public boolean canCopy(Chunk chunk) {
+        return unansweredPuts.size() < MAX_PUT_COUNT
+                && groups.size() < PeerMessage.MAX_SEQUENCE_COUNT
+                && chunk.getFile().getSession().isWithinQuota(context.settings, chunk.getLength())
+                && workingSet.getMembers().stream().anyMatch(holder -> getWeight(holder, chunk) > 0);
+    }
+
+    /** Sends {@code data}, the bytes of {@code chunk}, to a holder with free memory, if there is one. */
+    public void startCopy(Chunk chunk, Payload data) {
+        List<RemoteHolder> candidates = workingSet.getMembers().stream()
+                .filter(holder -> getWeight(holder, chunk) > 0)
+                .toList();
+        if (candidates.isEmpty() || chunk.getFile().isDeleted() || hasCopy(chunk)) {
+            data.release();
+            return;
+        }
+        RemoteHolder holder =
+                WeightedDraw.draw(context.environment.random(), candidates, candidate -> getWeight(candidate, chunk));
+        Copy copy = new Copy(holder.getNode(), identity.allocateSequence());
+        Group group = groups.computeIfAbsent(
+                chunk.getFile(), unused -> new Group(copy.sequence(), new HashMap<>(), new LinkedHashSet<>()));
+        group.copies().put(chunk, copy);
+        group.holders().add(copy.holder());
+        groupsByHolder
+                .computeIfAbsent(copy.holder(), unused -> new HolderGroups())
+                .groupIds
+                .add(group.id());
+        chunk.getFile().getSession().chargeCleanCopy(chunk.getLength());
+        unansweredPuts.add(copy);
+        holders.sendRequest(
+                holder,
+                id -> new PeerMessage.Put(
+                        id,
+                        identity.getOwnerId(),
+                        copy.sequence(),
+                        PeerMessage.PutTarget.CLEAN_COPY,
+                        LeaseRenewer.getLeaseMillis(context.settings),
+                        0,
+                        group.id(),
+                        data),
+                RequestTable.DATA_TIMEOUT_NANOS,
+                reply -> {
+                    unansweredPuts.remove(copy);
+                    if (!(reply instanceof PeerMessage.PutReply result
+                            && result.result() == PeerMessage.PutResult.STORED_IN_MEMORY)) {
+                        discardCopy(chunk);
+                    } else if (!hasCopy(chunk)) {
+                        deletes.deleteCopy(holder, copy.sequence());
+                    }
+                });
+        // A silent holder then becomes suspect, and gets no further copies.
+        holders.watchRequest(holder, () -> unansweredPuts.contains(copy), () -> unansweredPuts.remove(copy));
+    }
+
+    public boolean hasCopy(Chunk chunk) {
+        Group group = groups.get(chunk.getFile());
+        return group != null && group.copies().containsKey(chunk);
+    }
+
+    /** Returns the copy of {@code chunk} if it is expected to be read sooner than the disk. */
+    public @Nullable Copy findReadableCopy(Chunk chunk) {
+        Group group = groups.get(chunk.getFile());
+        Copy copy = group == null ? null : group.copies().get(chunk);
+        return copy == null
+                        || unansweredPuts.contains(copy)
+                        || holders.getOrCreate(copy.holder()).isSuspect(context.getNanos())
+                ? null
+                : copy;
+    }
+
+    /** Frees the copy of {@code chunk}, if it has one. */
+    public void discardCopy(Chunk chunk) {
+        Group group = groups.get(chunk.getFile());
+        Copy copy = group == null ? null : group.copies().remove(chunk);
+        if (copy != null) {
+            chunk.getFile().getSession().chargeCleanCopy(-chunk.getLength());
+            deletes.deleteCopy(holders.getOrCreate(copy.holder()), copy.sequence());
+        }
+    }
+
+    public void forgetFile(OwnedFile file) {
+        Group group = groups.remove(file);
+        if (group == null) {
+            return;
+        }
+        file.getSession()
+                .chargeCleanCopy(-group.copies().keySet().stream()
+                        .mapToLong(Chunk::getLength)
+                        .sum());
+        for (NodeInfo holder : group.holders()) {
+            HolderGroups retained = requireNonNull(groupsByHolder.get(holder));
+            retained.groupIds.remove(group.id());
+            retained.renewalNanos = 0;
+        }
+    }
+
+    /** Tells holders which groups still exist: soon after a change, and often enough for the lease. */
+    public void onTick() {
+        long nowNanos = context.getNanos();
+        groupsByHolder.entrySet().removeIf(entry -> {
+            HolderGroups retained = entry.getValue();
+            if (nowNanos >= retained.renewalNanos) {
+                retained.renewalNanos = nowNanos + LeaseRenewer.getIntervalNanos(context.settings);
+                context.send(
+                        entry.getKey(),
+                        new PeerMessage.RetainCleanCopies(
+                                identity.getOwnerId(),
+                                LeaseRenewer.getLeaseMillis(context.settings),
+                                List.copyOf(retained.groupIds)));
+            }
+            return retained.groupIds.isEmpty();
+        });
+    }
+
+    private long getWeight(RemoteHolder holder, Chunk chunk) {
+        long freeBytes = holder.getLoad().cleanCopyFreeBytes() - holder.getPutBytes();
+        // The last slots are left, since other owners see the same load.
+        return holder.isSuspect(context.getNanos()) ? 0 : freeBytes - 4L * chunk.getLength();
+    }
+}

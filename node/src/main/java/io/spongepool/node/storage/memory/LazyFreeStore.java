@@ -1,0 +1,152 @@
+package io.spongepool.node.storage.memory;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.port.DiscardableStore;
+import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.buffer.CopyablePayload;
+import io.spongepool.node.os.MemoryMapping;
+import io.spongepool.node.storage.PinTable;
+import io.spongepool.node.storage.payload.PayloadWorkers;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+
+/**
+ * Slots in anonymous memory after {@code MADV_FREE}. The kernel counts such pages as available, and takes them back
+ * without swap. A page that it has taken reads as zeros from then on.
+ */
+public final class LazyFreeStore implements DiscardableStore {
+    private static final int ARENA_BYTES = 256 << 20;
+    /** No larger than a page. */
+    private static final int CHECK_BYTES = 4096;
+
+    private final int slotBytes;
+    private final boolean supported;
+    private final ByteBufAllocator allocator;
+    private final Executor workers;
+    private final Executor core;
+    private final PinTable pins = new PinTable(this::releaseSlot);
+    private final List<MemoryMapping> arenas = new CopyOnWriteArrayList<>();
+    private final Deque<Long> freeAddresses = new ConcurrentLinkedDeque<>();
+    private long endAddress;
+
+    /** Slots have room for {@code chunkBytes}, a power of two. Only the pages that are written take memory. */
+    public LazyFreeStore(int chunkBytes, ByteBufAllocator allocator, Executor workers, Executor core)
+            throws IOException {
+        this.slotBytes = Math.max(chunkBytes, MemoryMapping.PAGE_BYTES);
+        this.allocator = allocator;
+        this.workers = workers;
+        this.core = core;
+        // Linux before 4.5 refuses the advice.
+        try (MemoryMapping page = MemoryMapping.mapAnonymous(MemoryMapping.PAGE_BYTES, MemoryMapping.PAGE_BYTES)) {
+            supported = page.adviseRange(0, MemoryMapping.PAGE_BYTES, MemoryMapping.Advice.FREE);
+        }
+    }
+
+    @Override
+    public int getMaxSlotBytes() {
+        return supported ? slotBytes : 0;
+    }
+
+    @Override
+    public void write(Payload data, Callback<Long> callback) {
+        long address;
+        try {
+            address = allocateSlot();
+        } catch (IOException e) {
+            data.release();
+            core.execute(() -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, e.toString())));
+            return;
+        }
+        workers.execute(() -> {
+            // One call is cheaper than a fault for each page. Without it, the copy takes the faults.
+            adviseSlot(address, data.length(), MemoryMapping.Advice.POPULATE_WRITE);
+            ((CopyablePayload) data).copyTo(getSlot(address).limit(data.length()));
+            data.release();
+            // A kernel refuses the advice for locked memory, which it could not take back.
+            if (adviseSlot(address, slotBytes, MemoryMapping.Advice.FREE)) {
+                core.execute(() -> callback.onSuccess(address));
+            } else {
+                releaseSlot(address, slotBytes);
+                core.execute(() -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, "MADV_FREE was refused")));
+            }
+        });
+    }
+
+    @Override
+    public void read(long address, int offset, int length, Callback<Payload> callback) {
+        pins.pinSlot(address);
+        PayloadWorkers.runTask(workers, length, () -> {
+            ByteBuffer slot = getSlot(address);
+            ByteBuf copy = allocator.directBuffer(length, length).writeBytes(slot.slice(offset, length));
+            // A page that is intact after the copy was intact during it.
+            VarHandle.loadLoadFence();
+            boolean intact = hasNoZeroBlock(slot, offset, length);
+            pins.unpinSlot(address);
+            if (intact) {
+                core.execute(() -> callback.onSuccess(new BufferPayload(copy)));
+            } else {
+                copy.release();
+                core.execute(() ->
+                        callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "The kernel has taken the copy")));
+            }
+        });
+    }
+
+    @Override
+    public void free(long address) {
+        workers.execute(() -> pins.freeSlot(address, slotBytes));
+    }
+
+    /** A block of real zeros counts as lost too. That is harmless, and rare, since the client's blocks have checksums. */
+    private static boolean hasNoZeroBlock(ByteBuffer slot, int offset, int length) {
+        for (int block = offset & -CHECK_BYTES; block < offset + length; block += CHECK_BYTES) {
+            int position = block;
+            while (slot.getLong(position) == 0) {
+                position += Long.BYTES;
+                if (position == block + CHECK_BYTES) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private long allocateSlot() throws IOException {
+        Long address = freeAddresses.pollFirst();
+        if (address != null) {
+            return address;
+        }
+        if (endAddress == (long) arenas.size() * ARENA_BYTES) {
+            MemoryMapping arena = MemoryMapping.mapAnonymous(ARENA_BYTES, MemoryMapping.PAGE_BYTES);
+            arena.adviseRange(0, ARENA_BYTES, MemoryMapping.Advice.DONTDUMP);
+            // Filling a huge page would make its other slots unreclaimable again.
+            arena.adviseRange(0, ARENA_BYTES, MemoryMapping.Advice.NOHUGEPAGE);
+            arenas.add(arena);
+        }
+        endAddress += slotBytes;
+        return endAddress - slotBytes;
+    }
+
+    private void releaseSlot(long address, int capacity) {
+        adviseSlot(address, capacity, MemoryMapping.Advice.DONTNEED);
+        freeAddresses.addFirst(address);
+    }
+
+    private ByteBuffer getSlot(long address) {
+        return arenas.get((int) (address / ARENA_BYTES)).slice((int) (address % ARENA_BYTES), slotBytes);
+    }
+
+    boolean adviseSlot(long address, int length, MemoryMapping.Advice advice) {
+        return arenas.get((int) (address / ARENA_BYTES)).adviseRange((int) (address % ARENA_BYTES), length, advice);
+    }
+}

@@ -1,0 +1,62 @@
+package io.spongepool.node.storage.memory;
+
+import static io.spongepool.node.storage.StoreDriver.KIB;
+import static io.spongepool.node.storage.StoreDriver.MIB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spongepool.core.api.Payload;
+import io.spongepool.node.os.MemoryMapping;
+import io.spongepool.node.storage.StoreDriver;
+import java.io.IOException;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class LazyFreeStoreTest {
+    private final StoreDriver driver = new StoreDriver();
+    private final LazyFreeStore store = new LazyFreeStore(MIB, driver.allocator, driver.workers, driver.core);
+
+    LazyFreeStoreTest() throws IOException {}
+
+    @AfterEach
+    void closeDriver() {
+        driver.close();
+    }
+
+    @Test
+    void readsRangesOfReusedSlots() {
+        for (int seed = 0; seed < 4; seed++) {
+            byte[] bytes = StoreDriver.createBytes(MIB - 1000 * seed, seed);
+            long address = writeBytes(bytes);
+
+            assertThat(readRange(address, 0, bytes.length)).isEqualTo(bytes);
+            assertThat(readRange(address, 4095, 3)).isEqualTo(Arrays.copyOfRange(bytes, 4095, 4098));
+            driver.core.execute(() -> store.free(address));
+        }
+    }
+
+    @Test
+    void failsReadOfPagesThatKernelHasTaken() {
+        byte[] bytes = StoreDriver.createBytes(MIB, 1);
+        long address = writeBytes(bytes);
+
+        // Reclaim has the same effect on the pages.
+        store.adviseSlot(address + 64 * KIB, 64 * KIB, MemoryMapping.Advice.DONTNEED);
+
+        assertThat(readRange(address, 0, 64 * KIB)).isEqualTo(Arrays.copyOf(bytes, 64 * KIB));
+        assertThatThrownBy(() -> readRange(address, 0, 64 * KIB + 1)).hasMessageContaining("kernel has taken");
+        assertThatThrownBy(() -> readRange(address, 128 * KIB - 1, KIB)).hasMessageContaining("kernel has taken");
+    }
+
+    private long writeBytes(byte[] bytes) {
+        return driver.<Long>startCall(callback -> store.write(driver.createPayload(bytes), callback))
+                .join();
+    }
+
+    private byte[] readRange(long address, int offset, int length) {
+        return StoreDriver.consumePayload(
+                driver.<Payload>startCall(callback -> store.read(address, offset, length, callback))
+                        .join());
+    }
+}

@@ -1,0 +1,53 @@
+package io.spongepool.simulator.model;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.port.DiscardableStore;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Memory that the kernel can take at any time, and that dies with the process. */
+public final class SimulatedCleanCopies extends SlotStore implements DiscardableStore {
+    private final Set<Slot> droppedSlots = new HashSet<>();
+
+    SimulatedCleanCopies(SimulatedNode node) {
+        super(node);
+    }
+
+    /** Drops each slot with the given probability. */
+    public void dropSlots(double probability) {
+        getSlots().stream().filter(slot -> node.queue.drawBoolean(probability)).forEach(droppedSlots::add);
+    }
+
+    @Override
+    public int getMaxSlotBytes() {
+        return node.settings.getChunkBytes();
+    }
+
+    @Override
+    public void write(Payload data, Callback<Long> callback) {
+        Content content = SimulatedProcess.consumeContent(data);
+        long address = allocateSlot(content, content.length());
+        node.process.scheduleWork(() -> callback.onSuccess(address));
+    }
+
+    @Override
+    public void read(long address, int offset, int length, Callback<Payload> callback) {
+        Slot slot = getSlot(address);
+        Content content = slot.content.slice(offset, length);
+        boolean dropped = droppedSlots.contains(slot);
+        node.process.scheduleWork(() -> {
+            if (dropped) {
+                callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "the kernel has taken the copy"));
+            } else {
+                callback.onSuccess(node.process.createPayload(content));
+            }
+        });
+    }
+
+    @Override
+    public void free(long address) {
+        removeSlot(address);
+    }
+}
