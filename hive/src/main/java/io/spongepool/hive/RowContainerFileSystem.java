@@ -1,7 +1,7 @@
 package io.spongepool.hive;
 
 import io.spongepool.tez.Attempt;
-import io.spongepool.tez.RedirectingFileSystem;
+import io.spongepool.tez.SingleReaderFileSystem;
 import java.io.File;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.LocalFileSystem;
@@ -13,7 +13,7 @@ public final class RowContainerFileSystem extends LocalFileSystem {
     private static final Pattern NAME = Pattern.compile("RowContainer.*\\.tmp|\\.RowContainer.*\\.tmp\\.crc");
 
     public RowContainerFileSystem() {
-        super(new RedirectingFileSystem(RowContainerFileSystem::findOwner));
+        super(new SingleReaderFileSystem(RowContainerFileSystem::findOwner));
     }
 
     private static @Nullable Attempt findOwner(File file) {

@@ -5,19 +5,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** The job of the scenario {@code hive}. With a number of rows as its argument, it writes the tables instead. */
+/** The job of the scenario {@code hive}. The argument is {@code join}, {@code window}, or a number of rows to generate. */
 public final class HiveBenchJob {
     private static final int ROWS_PER_FILE = 250_000;
 
     private HiveBenchJob() {}
 
     public static void main(String[] arguments) throws Exception {
-        long rowCount = arguments.length > 0 ? Long.parseLong(arguments[0]) : 0;
+        long rowCount = arguments[0].matches("\\d+") ? Long.parseLong(arguments[0]) : 0;
         SkewedTables tables = new SkewedTables(BenchCluster.INPUT_DIRECTORY, rowCount);
         if (rowCount > 0) {
             tables.writeFiles((int) (rowCount / ROWS_PER_FILE), new SplittableRandom().nextLong());
             return;
         }
+        String query =
+                arguments[0].equals("join") ? SkewedTables.createJoin("payload") : SkewedTables.createWindow("payload");
         List<String> statements = new ArrayList<>(tables.listDefinitions());
         statements.addAll(List.of(
                 // One file for each map, whose output then fits its sort buffer.
@@ -25,8 +27,7 @@ public final class HiveBenchJob {
                 "SET tez.grouping.min-size=" + (32 << 20),
                 "SET tez.grouping.max-size=" + (64 << 20),
                 "SET hive.exec.reducers.max=4",
-                "join: SELECT sum(checksum) FROM (" + SkewedTables.createJoin("payload") + ") joined",
-                "window: SELECT sum(checksum) FROM (" + SkewedTables.createWindow("payload") + ") windowed"));
+                arguments[0] + ": SELECT sum(checksum) FROM (" + query + ") checksums"));
         BenchCluster.runJob(new HiveScript(statements)::startSession);
     }
 }

@@ -21,8 +21,8 @@ import org.apache.hadoop.hive.ql.session.SessionState;
 import org.apache.hadoop.util.GenericOptionsParser;
 
 /**
- * Runs a script in one Hive session with an embedded metastore. After Hadoop's generic options, the arguments are a
- * working directory and the script. It prints a {@link JobResult} for each statement that has the prefix {@code NAME:}.
+ * Runs a script in one Hive session with an embedded metastore. After Hadoop's generic options, the argument is
+ * the script. It prints a {@link JobResult} for each statement that has the prefix {@code NAME:}.
  */
 public final class HiveJob implements ExecuteWithHookContext {
     private static final Map<String, Long> COUNTERS = new TreeMap<>();
@@ -58,25 +58,13 @@ public final class HiveJob implements ExecuteWithHookContext {
     }
 
     private static void runScript(GenericOptionsParser parser) throws Exception {
-        Path directory = Files.createDirectories(Path.of(parser.getRemainingArgs()[0]));
-        System.setProperty(
-                "derby.stream.error.file", directory.resolve("derby.log").toString());
         HiveConf configuration = new HiveConf();
         configuration.set("hive.exec.post.hooks", HiveJob.class.getName());
-        for (String property : List.of(
-                "hive.exec.scratchdir",
-                "hive.exec.local.scratchdir",
-                "hive.downloaded.resources.dir",
-                "hive.metastore.warehouse.dir",
-                "hive.user.install.directory",
-                "hive.querylog.location")) {
-            configuration.set(property, directory.resolve(property).toString());
-        }
         parser.getConfiguration().forEach(entry -> configuration.set(entry.getKey(), entry.getValue()));
         SessionState session = SessionState.start(configuration);
         try {
             for (String statement :
-                    Files.readString(Path.of(parser.getRemainingArgs()[1])).split(";\n", -1)) {
+                    Files.readString(Path.of(parser.getRemainingArgs()[0])).split(";\n", -1)) {
                 String text = statement.strip();
                 if (text.startsWith("SET ")) {
                     String[] property = text.substring(4).split("=", 2);

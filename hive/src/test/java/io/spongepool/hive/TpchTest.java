@@ -120,7 +120,8 @@ class TpchTest extends AbstractYarnTest {
         try (InputStream input = TpchTable.class.getResourceAsStream("queries/q" + number + ".sql")) {
             String text = new String(input.readAllBytes(), UTF_8)
                     .replaceAll("(?m)^--.*", "")
-                    // Hive has no column list after a subquery's alias.
+                    // Hive has no DECIMAL literals of this form, and no column list after a subquery's alias.
+                    .replaceAll("decimal '([0-9.]+)'", "$1")
                     .replace("count(o_orderkey)\n", "count(o_orderkey) AS c_count\n")
                     .replace("c_orders (c_custkey, c_count)", "c_orders");
             List<String> statements = new ArrayList<>(List.of(text.strip().split(";")));

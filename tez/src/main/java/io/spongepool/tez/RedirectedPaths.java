@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class RedirectedPaths {
 
         /** Applies if the content moves to local disk, where the shuffle service reads it as another user. */
         volatile FsPermission permission;
+
+        /** Only {@link SingleReaderFileSystem} sets it. */
+        volatile @Nullable FSDataInputStream latestInput;
 
         Entry(Attempt attempt, StoredFile content, FsPermission permission) {
             this.attempt = attempt;

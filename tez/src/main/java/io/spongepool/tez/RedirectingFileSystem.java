@@ -42,7 +42,7 @@ public class RedirectingFileSystem extends RawLocalFileSystem {
         Attempt findOwner(File file);
     }
 
-    public RedirectingFileSystem(SpillSelector selector) {
+    RedirectingFileSystem(SpillSelector selector) {
         this.selector = selector;
     }
 
@@ -202,7 +202,7 @@ public class RedirectingFileSystem extends RawLocalFileSystem {
         return new FileStatus(entry.content.getLength(), false, 1, getDefaultBlockSize(path), 0, makeQualified(path));
     }
 
-    private @Nullable Entry findEntry(Path path) {
+    final @Nullable Entry findEntry(Path path) {
         return RedirectedPaths.findEntry(getLocalFile(path));
     }
 

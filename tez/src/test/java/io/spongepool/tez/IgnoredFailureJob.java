@@ -32,6 +32,24 @@ import org.slf4j.LoggerFactory;
  */
 public final class IgnoredFailureJob extends TezExampleBase {
     static final String MESSAGE = "The processor ignores ";
+    static final String BLOCKED_PRODUCER_PROPERTY = "test.blocked-producer";
+
+    /** The task whose index is in {@link #BLOCKED_PRODUCER_PROPERTY} first awaits the barrier. */
+    public static final class BlockingTokenProcessor extends WordCount.TokenProcessor {
+        public BlockingTokenProcessor(ProcessorContext context) {
+            super(context);
+        }
+
+        @Override
+        public void run() throws Exception {
+            Configuration configuration = getContext().getContainerConfiguration();
+            if (configuration.getInt(BLOCKED_PRODUCER_PROPERTY, -1)
+                    == getContext().getTaskIndex()) {
+                JobBarrier.awaitRelease(configuration.get(BarrierCodec.DIRECTORY_PROPERTY));
+            }
+            super.run();
+        }
+    }
 
     public static final class IgnoringProcessor extends SimpleMRProcessor {
         public IgnoringProcessor(ProcessorContext context) {
@@ -69,8 +87,7 @@ public final class IgnoredFailureJob extends TezExampleBase {
 
     @Override
     protected int runJob(String[] arguments, TezConfiguration configuration, TezClient client) throws Exception {
-        Vertex producer = Vertex.create(
-                        "Tokenizer", ProcessorDescriptor.create(WordCount.TokenProcessor.class.getName()))
+        Vertex producer = Vertex.create("Tokenizer", ProcessorDescriptor.create(BlockingTokenProcessor.class.getName()))
                 .addDataSource(
                         "Input",
                         MRInput.createConfigBuilder(

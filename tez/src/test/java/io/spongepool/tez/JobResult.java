@@ -35,11 +35,15 @@ public record JobResult(String digest, Map<String, Long> counters) {
         Map<String, Long> values = new TreeMap<>();
         values.put("ELAPSED_MILLIS", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         counters.forEach(group -> group.forEach(counter -> values.put(counter.getName(), counter.getValue())));
+        new JobResult(readDigest(outputDirectory), values).printLine(name);
+    }
+
+    /** Skips the files that Hadoop hides. */
+    public static String readDigest(Path outputDirectory) throws IOException {
         try (Stream<Path> files = Files.list(outputDirectory)) {
-            String digest = computeDigest(
-                    files.filter(file -> file.getFileName().toString().startsWith("part-"))
+            return computeDigest(
+                    files.filter(file -> !file.getFileName().toString().matches("[._].*"))
                             .flatMap(JobResult::readLines));
-            new JobResult(digest, values).printLine(name);
         }
     }
 

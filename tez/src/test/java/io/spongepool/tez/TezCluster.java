@@ -27,8 +27,13 @@ public final class TezCluster implements AutoCloseable {
 
     /** Containers use the node at {@code socket}. {@code containerCount} includes the application masters. */
     public TezCluster(Path directory, Path socket, int containerCount) throws Exception {
+        this(new YarnCluster(directory), directory, socket, containerCount);
+    }
+
+    /** Starts and owns {@code yarn}, which is in {@code directory}. */
+    public TezCluster(YarnCluster yarn, Path directory, Path socket, int containerCount) throws Exception {
         this.directory = directory;
-        this.yarn = new YarnCluster(directory);
+        this.yarn = yarn;
         try {
             yarn.startDaemons(
                     List.of(socket),

@@ -2,7 +2,9 @@ package io.spongepool.tez;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.spongepool.agent.JobBarrier;
+import io.spongepool.client.AdminClient;
 import io.spongepool.hadoop.Fixtures;
 import io.spongepool.hadoop.HadoopProcess;
 import java.io.IOException;
@@ -109,6 +111,36 @@ class TezTest extends AbstractYarnTest {
     @Tag("long")
     void retriesOnLocalDiskWhenIntermediateProcessorIgnoresLostData() throws Exception {
         verifyRetryAfterIgnoredFailure(2);
+    }
+
+    @Test
+    @Tag("long")
+    void blamesNoProducerWhenFetcherCannotWrite() throws Exception {
+        startClusters(configurePool(), 4);
+        List<String> options = List.of(
+                TezCluster.getAgentOption(),
+                "-D" + IgnoredFailureJob.BLOCKED_PRODUCER_PROPERTY + "=" + (FILE_COUNT - 1),
+                "-Dtez.runtime.io.sort.mb=30",
+                "-Dtez.runtime.io.sort.factor=100",
+                "-Dtez.shuffle-vertex-manager.min-src-fraction=0.5",
+                "-Dtez.shuffle-vertex-manager.max-src-fraction=0.5");
+        HadoopProcess client = startSession(
+                "output", options, List.of("job " + IgnoredFailureJob.class.getName() + " " + input + " OUTPUT 1"));
+        client.waitUntil(() -> JobBarrier.isReached(directory) && getOwner().getMetric("SESSIONS") == 1);
+        try (AdminClient admin = AdminClient.open(getOwner().getSocket())) {
+            admin.endSession(new ObjectMapper()
+                    .readTree(admin.getStatus())
+                    .get("sessions")
+                    .get(0)
+                    .get("id")
+                    .asText());
+        }
+        JobBarrier.releaseTasks(directory);
+
+        JobResult result = waitForWordCount(client);
+        assertThat(yarn.findLogLines("Spongepool could not write spill file")).isNotEmpty();
+        assertThat(result.getCounter("NUM_FAILED_TASKS")).isEqualTo(1);
+        assertThat(result.getCounter("TOTAL_LAUNCHED_TASKS")).isEqualTo(FILE_COUNT + 2);
     }
 
     @Test

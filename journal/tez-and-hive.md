@@ -1,0 +1,49 @@
+# Redirecting the spills of Tez and Hive
+
+## Problem
+
+Hive runs on Tez, and Spongepool took none of its bytes. A logging file system had shown that sorter spills, fetched
+outputs and merges are 74% of the local writes of Tez's `sortmergejoin`, and that Hive's row containers add the rows of
+each skewed key. Tez has a plug-in point only for the paths of outputs.
+
+## Options
+
+These were decided from the sources of Tez 0.9.2, 0.10.4 and 0.10.5 and of Hive 3.1.3, 4.0.1 and 4.1.0. Only the last was
+built.
+
+| Option | Why not |
+|---|---|
+| `fs.file.impl` for the whole task | `FileSystem.getLocal` is cached for each user, so the instance does not see an edge's configuration, which says whether other tasks fetch its spills. Job code would get the class too. There is no point before the commit at which to fail an attempt, no access to counters, and the end of an attempt is visible only from Tez 0.10.5 (`tez.task.attempt.hooks`) |
+| Subclasses of Tez's inputs and outputs | Hive and Pig name the stock classes when they build a DAG |
+| Virtual paths below `/dev/null`, as in the Hadoop plugins | Tez allocates paths at six places with four private allocators, and derives names and directories from them |
+| An agent that replaces `FileSystem.getLocal` in five classes, and keeps Tez's paths | Chosen |
+
+The replacement subclasses `RawLocalFileSystem`, because Tez casts to it. Every inherited operation starts with
+`pathToFile`, so that method moves a redirected file to disk. An operation that nobody foresaw therefore costs a copy and
+stays right. The attempt comes from the id in the path, not from the thread: fetchers and unordered spills can run in
+executors that attempts share. A path of an unknown form stays on disk.
+
+The cost of keeping Tez's paths is that `LocalDirAllocator` still requires free space for each file on a local disk, as
+for stock.
+
+## What would have broken
+
+| Finding | Consequence | Now |
+|---|---|---|
+| A sorter renames its only spill with `java.io.File` | The final output would be missing | A first spill that starts in `flush()` goes to disk. The legacy sorter can also spill once before the flush; `pathToFile` moves that file, with the permission that the shuffle service needs |
+| Tez never closes the spills of an unordered output | Found by the `hashjoin` example, not by reading: all seven producers failed with "its output stream is still open". The retries used local disk, so the result was right, and only the assertion on failed attempts showed it | The file system closes a spill when its thread starts the next, or when the merge opens it |
+| A shared fetch copies a fetched file through the stock file system | It would lose the optimization | Those inputs stay on disk |
+| Local fetches open other tasks' final outputs | None: they are ordinary files | |
+| Tez renames fetched files through the checksummed file system | It probes `.crc` files and directories first | The wrapper is a `LocalFileSystem` over the same table |
+| Hive creates an empty file with `java.io`, writes it through Hadoop, and with `hive.optimize.skewjoin` copies it through the target's file system | The later job would have read an empty file and lost the key's rows, without an error | The empty file is deleted, so a bypass fails; the copy has a hook |
+| Hive deletes a container's directory with `java.io` | Files would stay in the pool until the attempt ends | A hook on that call |
+| Vectorized windows, the default, use neither `RowContainer` nor Hadoop's file system | Their spills would have stayed on disk | Three hooks in `VectorRowBytesContainer`. It reads a file that is still open for writing, so a file is a list of sealed segments |
+| Hive reports any `Error` as fatal for the DAG | The Hadoop plugins throw `IOError` so that a fetcher does not blame a producer; here that would end the query | A failed write calls `reportFailure(NON_FATAL)` and throws `IOException` |
+| Hive's file sinks publish in `close()`, without asking Tez or MapReduce | A table function that ignores a failed read would publish a short file | `Operator.close` aborts when the attempt has lost data |
+
+Hive's checksum files go to the pool with their data (0.8%). Dropping them would have left the part of a file that falls
+back to local disk without any checksum.
+
+A wrong guess: that a full outer join makes Hive on Tez buffer the skewed side. It streams the larger table whatever the
+join's type, so the first test spilled 0 bytes. Only the smaller table's keys spill. The tests and the scenario raise
+`hive.join.emit.interval` to get that effect with one large table.
