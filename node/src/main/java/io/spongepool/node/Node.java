@@ -30,6 +30,7 @@ import io.spongepool.node.peer.PeerSettings;
 import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.security.Credentials;
 import io.spongepool.node.selftest.SelfTest;
+import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.disk.CachedDiskStore;
 import io.spongepool.node.storage.memory.LazyFreeStore;
@@ -76,14 +77,19 @@ final class Node {
         Credentials credentials = config.get(Settings.TLS_ENABLED) ? loadCredentials(config) : null;
         Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
         List<Path> diskDirectories = config.get(Settings.DISK_DIRECTORIES);
-        DirectoryLock lock = registerResource(DirectoryLock.acquire(memoryDirectory, diskDirectories));
+        Directories.createPrivateDirectory(memoryDirectory);
         NativeLibraries.prepareLoading(config);
+        DirectoryLock lock = registerResource(new DirectoryLock(memoryDirectory));
+        lock.ensureLocked();
         identity = new NodeIdentity(config);
         OomScore.preferThisProcess();
 
         core = new CoreExecutor(fatalErrorHandler);
         NodeAllocator allocator = new NodeAllocator();
-        CachedDiskStore disk = CachedDiskStore.open(ComponentSettings.createDiskSettings(config), allocator, core);
+        MountRecord mounts = new MountRecord(memoryDirectory);
+        CachedDiskStore disk =
+                CachedDiskStore.open(ComponentSettings.createDiskSettings(config), mounts.guard, allocator, core);
+        mounts.restoreFile();
         MemoryDirectory memoryFiles = new MemoryDirectory(
                 memoryDirectory,
                 () -> diskDirectories.stream()
@@ -135,7 +141,7 @@ final class Node {
                 core);
         network.start(nodeCore.getPeerListener());
         HostStatus hostStatus = new HostStatus(
-                network::getMetrics, disk::listFailedDirectories, credentials == null ? null : credentials.getExpiry());
+                network::getMetrics, disk::getFailureReasons, credentials == null ? null : credentials.getExpiry());
         addProblemSource(hostStatus::listProblems);
         addProblemSource(() -> identity.findProblem().stream().toList());
         addProblemSource(() -> network.findReachabilityProblem().stream().toList());
@@ -151,7 +157,7 @@ final class Node {
                 core));
         fileKeeper = new FileKeeper(
                 memoryFiles,
-                List.of(() -> lock.ensureLocked(memoryDirectory), identity::restoreFile, pidFile::restoreFile));
+                List.of(lock::ensureLocked, identity::restoreFile, mounts::restoreFile, pidFile::restoreFile));
         addProblemSource(fileKeeper::listProblems);
         addProblemSource(selfTest::listProblems);
         registerResource(selfTest).start();

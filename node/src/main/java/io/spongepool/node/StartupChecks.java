@@ -1,16 +1,22 @@
 package io.spongepool.node;
 
+import static io.spongepool.node.storage.Directories.findExistingAncestor;
+
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Setting;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.config.Units;
+import io.spongepool.node.storage.DirectoryLock;
+import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,12 +24,14 @@ import org.slf4j.LoggerFactory;
 final class StartupChecks {
     private static final Logger LOG = LoggerFactory.getLogger(StartupChecks.class);
 
+    private static final int DISK_TIMEOUT_SECONDS = 3;
+
     private StartupChecks() {}
 
     /** Runs the checks that create nothing, so that a refused start leaves no trace. */
     static void checkMachine(NodeConfig config) throws IOException {
         checkMemoryDirectory(config);
-        checkDiskDirectories(config.get(Settings.DISK_DIRECTORIES));
+        checkDiskDirectoriesWithTimeout(config.get(Settings.DISK_DIRECTORIES));
         checkWritable(Settings.NODE_SOCKET, config.get(Settings.NODE_SOCKET).resolveSibling(""));
         Optional<Path> pidFile = config.find(Settings.NODE_PID_FILE);
         if (pidFile.isPresent()) {
@@ -50,20 +58,37 @@ final class StartupChecks {
             throw new ConfigException(Settings.STAGING_SIZE + " is " + Units.formatSize(config.getStagingBytes())
                     + ", but " + shortage + "; enlarge it with 'mount -o remount,size=' or a container's --shm-size");
         }
-        if (bytes < config.getStagingBytes() + config.find(Settings.MEMORY_SIZE).orElse(0L)) {
-            LOG.warn("The local memory tier cannot reach {}: {}", Settings.MEMORY_SIZE, shortage);
+    }
+
+    /** The disk store reports a disk that hangs. */
+    private static void checkDiskDirectoriesWithTimeout(List<Path> directories) throws IOException {
+        CompletableFuture<Optional<IOException>> failure = CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        checkDiskDirectories(directories);
+                        return Optional.empty();
+                    } catch (IOException e) {
+                        return Optional.of(e);
+                    }
+                },
+                ThreadPools.createPool("disk-check", 1));
+        Optional<IOException> result = failure.completeOnTimeout(
+                        Optional.empty(), DISK_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        if (result.isPresent()) {
+            throw result.get();
         }
     }
 
-    /** One failed disk must not keep a worker down, but a list with no usable entry is a configuration error. */
+    /** One failed disk must not keep a worker down, but a list that has never worked is a configuration error. */
     private static void checkDiskDirectories(List<Path> directories) throws IOException {
         List<Path> writableDirectories =
                 directories.stream().filter(StartupChecks::isWritable).toList();
         if (directories.isEmpty()) {
             LOG.warn(
-                    "{} is empty, so this node lends only memory that the chunks' owners back",
+                    "{} is empty, so this node keeps no chunks and its tasks spill only to other nodes",
                     Settings.DISK_DIRECTORIES);
-        } else if (writableDirectories.isEmpty()) {
+        } else if (writableDirectories.isEmpty() && directories.stream().noneMatch(DirectoryLock::hasLockFile)) {
             checkWritable(Settings.DISK_DIRECTORIES, directories.get(0));
         }
         for (Path directory : writableDirectories) {
@@ -87,10 +112,5 @@ final class StartupChecks {
     private static boolean isWritable(Path directory) {
         Path ancestor = findExistingAncestor(directory);
         return Files.isDirectory(ancestor) && Files.isWritable(ancestor);
-    }
-
-    private static Path findExistingAncestor(Path path) {
-        Path parent = path.getParent();
-        return Files.exists(path) || parent == null ? path : findExistingAncestor(parent);
     }
 }

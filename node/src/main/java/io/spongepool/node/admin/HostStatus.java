@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record HostStatus(
         Supplier<Map<Metric, Long>> peerMetrics,
-        Supplier<List<Path>> failedDirectories,
+        Supplier<Map<Path, String>> failedDirectories,
         @Nullable Instant credentialExpiry) {
     private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
@@ -40,9 +40,10 @@ public record HostStatus(
 
     public List<Problem> listProblems() {
         List<Problem> problems = new ArrayList<>();
-        for (Path directory : failedDirectories.get()) {
-            problems.add(Problem.createWarning("Disk failed", "Disk directory " + directory + " has failed"));
-        }
+        failedDirectories
+                .get()
+                .forEach((directory, reason) -> problems.add(Problem.createWarning(
+                        "Disk failed", "Disk directory " + directory + " has failed: " + reason)));
         if (credentialExpiry != null && credentialExpiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
             problems.add(Problem.createWarning(
                     "Certificate expiring",

@@ -24,12 +24,12 @@ public record FileLockOwner(int userId, int processId) {
     private static final int S_IFREG = 0x8000;
     private static final int GROUP_OTHER_WRITE = 0x12;
     private static final int F_GETLK = 5;
-    private static final short F_WRLCK = 1;
+    static final short F_WRLCK = 1;
 
     /** The layout of {@code struct flock}. */
-    private static final int FLOCK_BYTES = 32;
+    static final int FLOCK_BYTES = 32;
 
-    private static final int TYPE_OFFSET = 0;
+    static final int TYPE_OFFSET = 0;
     private static final int START_OFFSET = 8;
     private static final int LENGTH_OFFSET = 16;
     private static final int PID_OFFSET = 24;

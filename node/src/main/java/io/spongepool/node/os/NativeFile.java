@@ -1,5 +1,6 @@
 package io.spongepool.node.os;
 
+import com.sun.jna.Memory;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
@@ -26,6 +27,8 @@ public final class NativeFile implements AutoCloseable {
     private static final int SEEK_DATA = 3;
     private static final int SEEK_HOLE = 4;
     private static final int ENXIO = 6;
+    private static final int EAGAIN = 11;
+    private static final int F_OFD_SETLK = 37;
     private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
@@ -51,6 +54,11 @@ public final class NativeFile implements AutoCloseable {
         return new NativeFile(path, O_RDWR | O_CREAT | O_EXCL);
     }
 
+    /** Opens a file, or creates one that only this user can access. */
+    public static NativeFile openOrCreate(Path path) throws IOException {
+        return new NativeFile(path, O_RDWR | O_CREAT);
+    }
+
     public static NativeFile open(Path path) throws IOException {
         return new NativeFile(path, O_RDWR);
     }
@@ -62,6 +70,24 @@ public final class NativeFile implements AutoCloseable {
     /** Opens an existing file for I/O that bypasses the page cache. */
     public static NativeFile openDirect(Path path) throws IOException {
         return new NativeFile(path, O_RDWR | O_DIRECT);
+    }
+
+    /**
+     * Takes a write lock on the whole file, unless another descriptor has one. It excludes POSIX locks, but unlike them
+     * it outlasts the closing of other descriptors of the file.
+     */
+    public boolean tryLock() throws IOException {
+        try (Memory lock = new Memory(FileLockOwner.FLOCK_BYTES)) {
+            lock.clear();
+            lock.setShort(FileLockOwner.TYPE_OFFSET, FileLockOwner.F_WRLCK);
+            Libc.invokeChecked("fcntl", path, () -> Libc.fcntl(descriptor, F_OFD_SETLK, Pointer.nativeValue(lock)));
+            return true;
+        } catch (ErrnoException e) {
+            if (e.getErrno() == EAGAIN) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     public long getLength() throws IOException {

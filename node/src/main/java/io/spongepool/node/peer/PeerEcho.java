@@ -21,6 +21,7 @@ public final class PeerEcho {
     private final Router router;
     private final BlockingQueue<RoutingMessage.EchoReply> replies = new ArrayBlockingQueue<>(4);
     private volatile Function<ByteBuffer, CompletableFuture<ByteBuffer>> store = CompletableFuture::completedFuture;
+    private volatile boolean connectionExpected;
     private long requestId;
     private @Nullable IOException lastFailure;
     private String previousAddress = "";
@@ -35,16 +36,16 @@ public final class PeerEcho {
     }
 
     /**
-     * Blocks, and returns nothing if no peer is connected. It prefers another peer than the previous call did. Call it
+     * Blocks, and returns nothing if there is no peer to test. It prefers another peer than the previous call did. Call it
      * from one thread only.
      */
     public Optional<ByteBuffer> transferBytes(ByteBuffer content, Duration timeout)
             throws IOException, InterruptedException {
         List<Route> routes = new ArrayList<>(router.listEstablishedRoutes(router.listAddresses()));
         if (routes.isEmpty()) {
-            if (lastFailure != null) {
-                // The fault that failed the previous call may also have closed the connection.
-                throw lastFailure;
+            // A fault that fails transfers also closes connections. Peers of protocol version 1 cannot be tested.
+            if (connectionExpected && !router.hasVersionOnePeer()) {
+                throw lastFailure != null ? lastFailure : new IOException("No other node is connected any more");
             }
             return Optional.empty();
         }
@@ -81,6 +82,11 @@ public final class PeerEcho {
             throw new IOException(previousAddress + " cannot store bytes: " + reply.error());
         }
         return reply.content();
+    }
+
+    /** From now on, the lack of any connection is a failure. */
+    void expectConnection() {
+        connectionExpected = true;
     }
 
     void onRequest(Route route, RoutingMessage.EchoRequest request) {

@@ -119,6 +119,10 @@ final class Router {
                 .toList();
     }
 
+    synchronized boolean hasVersionOnePeer() {
+        return routes.stream().map(route -> route.peer).anyMatch(peer -> peer != null && !peer.supportsRouting());
+    }
+
     synchronized List<String> listAddresses() {
         return List.copyOf(routesByAddress.keySet());
     }

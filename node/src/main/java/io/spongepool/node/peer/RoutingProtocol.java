@@ -67,6 +67,12 @@ final class RoutingProtocol {
         if (!route.outbound && !ownProcess && !remoteIpAddress.isLoopbackAddress()) {
             context.reachability.recordSuccess();
         }
+        // Nodes stay connected to the seeds, but the only seed may be all that is left of a cluster.
+        if (!ownProcess
+                && ((route.outbound && context.isSeed(route.remoteAddress))
+                        || context.settings.seeds().size() > 1)) {
+            echo.expectConnection();
+        }
         route.dialError.complete("");
         return true;
     }

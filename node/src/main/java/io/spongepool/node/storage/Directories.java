@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -26,6 +27,30 @@ public final class Directories {
             // Unlike createDirectory, this tolerates another thread that creates it too.
             Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
+    }
+
+    public static Path findExistingAncestor(Path path) {
+        Path parent = path.getParent();
+        return Files.exists(path) || parent == null ? path : findExistingAncestor(parent);
+    }
+
+    /** Resolves the symbolic links in the part of {@code path} that exists. */
+    public static Path resolveRealPath(Path path) throws IOException {
+        Path ancestor = findExistingAncestor(path);
+        return ancestor.toRealPath().resolve(ancestor.relativize(path));
+    }
+
+    /** Returns the device and inode of the file to which {@code path} leads. */
+    public static Object readFileKey(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    }
+
+    public static boolean hasFileKey(Path path, Object fileKey) {
+        try {
+            return readFileKey(path).equals(fileKey);
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spongepool.node.os.TestProcesses;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,33 +17,42 @@ class DirectoryLockTest {
     @TempDir
     Path root;
 
-    /** Tries to lock the directory in {@code arguments[0]} from another process. */
+    /** Prints whether a POSIX lock, which the first release took, is available in the directory {@code arguments[0]}. */
     public static void main(String[] arguments) throws IOException {
-        DirectoryLock.acquire(Path.of(arguments[0]), List.of()).close();
+        try (FileChannel channel = FileChannel.open(Path.of(arguments[0], "node.lock"), StandardOpenOption.WRITE)) {
+            System.out.println("available: " + (channel.tryLock() != null));
+        }
     }
 
     @Test
     void refusesSecondNodeInThisAndAnotherProcess() throws IOException {
         Path disk = root.resolve("disk");
-        String expectedMessage = disk + " is in use by another Spongepool node (pid "
-                + ProcessHandle.current().pid();
-        DirectoryLock lock = DirectoryLock.acquire(root.resolve("memory"), List.of(disk));
-
-        assertThatThrownBy(() -> DirectoryLock.acquire(root.resolve("other"), List.of(disk)))
-                .isInstanceOf(DirectoryInUseException.class)
-                .hasMessageContaining(expectedMessage);
-        Process process = TestProcesses.startJava(DirectoryLockTest.class, disk.toString());
-        assertThat(process.getInputStream()).asString(StandardCharsets.UTF_8).contains(expectedMessage);
-
-        lock.close();
-        DirectoryLock.acquire(root.resolve("other"), List.of(disk)).close();
+        try (DirectoryLock second = new DirectoryLock(disk)) {
+            try (DirectoryLock first = new DirectoryLock(disk)) {
+                first.ensureLocked();
+                first.checkWritable();
+                assertThatThrownBy(second::ensureLocked)
+                        .isInstanceOf(DirectoryInUseException.class)
+                        .hasMessageContaining(disk + " is in use by another Spongepool node (pid "
+                                + ProcessHandle.current().pid());
+                Process process = TestProcesses.startJava(DirectoryLockTest.class, disk.toString());
+                assertThat(process.getInputStream())
+                        .asString(StandardCharsets.UTF_8)
+                        .contains("available: false");
+            }
+            second.ensureLocked();
+        }
     }
 
     @Test
-    void skipsUnusableDiskDirectoryButNotMemoryDirectory() throws IOException {
-        Path file = Files.createFile(root.resolve("file"));
-
-        DirectoryLock.acquire(root.resolve("memory"), List.of(file)).close();
-        assertThatThrownBy(() -> DirectoryLock.acquire(file, List.of())).hasMessageContaining(file.toString());
+    void locksRecreatedDirectory() throws IOException {
+        Path disk = root.resolve("disk");
+        try (DirectoryLock lock = new DirectoryLock(disk)) {
+            lock.ensureLocked();
+            Files.move(disk, root.resolve("moved"));
+            assertThat(lock.isIntact()).isFalse();
+            lock.ensureLocked();
+            assertThatThrownBy(new DirectoryLock(disk)::ensureLocked).isInstanceOf(DirectoryInUseException.class);
+        }
     }
 }

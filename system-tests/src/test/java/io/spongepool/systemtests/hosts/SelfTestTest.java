@@ -1,7 +1,7 @@
 package io.spongepool.systemtests.hosts;
 
+import static io.spongepool.systemtests.hosts.Tasks.waitForStatus;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
@@ -62,14 +62,10 @@ class SelfTestTest {
             network.createNamespaces(builder, 2);
             try (LocalCluster cluster = builder.start()) {
                 network.dropPackets(0, "meta length > 1400", "input");
-                waitForStatus(cluster.getNode(1), "did not return 65536 bytes", true);
+                waitForStatus(cluster.getNode(1), "A test spill to another node failed", true);
                 network.removeFilter(0);
-                waitForStatus(cluster.getNode(1), "did not return 65536 bytes", false);
+                waitForStatus(cluster.getNode(1), "A test spill to another node failed", false);
             }
         }
-    }
-
-    private static void waitForStatus(LocalNode node, String text, boolean present) {
-        await().atMost(Tasks.TIMEOUT).until(() -> node.getStatusJson().contains(text) == present);
     }
 }

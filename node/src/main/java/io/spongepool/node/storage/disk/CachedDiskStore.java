@@ -14,17 +14,14 @@ import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.storage.PinTable;
 import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -46,34 +43,34 @@ public final class CachedDiskStore implements DiskStore, AutoCloseable {
     private final ByteBufAllocator allocator;
     private final Executor core;
 
-    CachedDiskStore(DiskSettings settings, Duration ioTimeout, ByteBufAllocator allocator, Executor core) {
+    /** Waits for the directories in parallel. One that is unusable or hangs is skipped until it recovers. */
+    CachedDiskStore(
+            DiskSettings settings, MountGuard mountGuard, Duration ioTimeout, ByteBufAllocator allocator, Executor core)
+            throws IOException {
         this.allocator = allocator;
         this.core = core;
         unwrittenBytes = new UnwrittenBytes(core);
-        Map<Long, DiskDevice> devicesByNumber = new ConcurrentHashMap<>();
+        SharedDisks disks = new SharedDisks(settings, mountGuard);
         for (Path path : settings.directories()) {
             DiskDirectory directory = new DiskDirectory(path, segmentsById);
-            volumesByDirectory.put(
-                    directory, new DiskVolume(directory, settings, devicesByNumber, unwrittenBytes, ioTimeout));
+            volumesByDirectory.put(directory, new DiskVolume(directory, disks, unwrittenBytes, ioTimeout));
         }
         volumes = List.copyOf(volumesByDirectory.values());
+        volumes.forEach(disks::addVolume);
         writer = new DiskWriter(volumes, settings.maxBytes(), allocator, core);
+        try {
+            VolumeStartup.waitForVolumes(volumes, ioTimeout);
+        } catch (IOException e) {
+            volumes.forEach(DiskVolume::close);
+            throw e;
+        }
     }
 
-    /**
-     * Opens the store. An unusable directory is skipped until it recovers.
-     *
-     * @throws IOException if two of the directories are the same
-     */
-    public static CachedDiskStore open(DiskSettings settings, ByteBufAllocator allocator, Executor core)
+    /** Opens the store, or throws if a directory is listed twice or another node uses it. */
+    public static CachedDiskStore open(
+            DiskSettings settings, MountGuard mountGuard, ByteBufAllocator allocator, Executor core)
             throws IOException {
-        Set<Path> realPaths = new HashSet<>();
-        for (Path path : settings.directories()) {
-            if (!realPaths.add(Files.exists(path) ? path.toRealPath() : path)) {
-                throw new IOException("Disk directory " + path + " is listed more than once");
-            }
-        }
-        return new CachedDiskStore(settings, IO_TIMEOUT, allocator, core);
+        return new CachedDiskStore(settings, mountGuard, IO_TIMEOUT, allocator, core);
     }
 
     @Override
@@ -289,12 +286,12 @@ public final class CachedDiskStore implements DiskStore, AutoCloseable {
 
     @Override
     public long getAvailableBytes() {
-        return writer.getAvailableBytes(DiskDevice::getAvailableBytes);
+        return writer.getAvailableBytes(DiskSpace::getAvailableBytes);
     }
 
     @Override
     public long getLendableBytes() {
-        return writer.getAvailableBytes(DiskDevice::getLendableBytes);
+        return writer.getAvailableBytes(DiskSpace::getLendableBytes);
     }
 
     @Override
@@ -310,12 +307,20 @@ public final class CachedDiskStore implements DiskStore, AutoCloseable {
         return contendedCount > 0 && 2 * contendedCount >= DiskVolume.sumOverHealthyDevices(volumes, volume -> 1);
     }
 
-    /** Returns the directories that are skipped because of an error other than lack of space. Thread-safe. */
+    /** Returns the cause for each directory that is skipped after an error other than lack of space. Thread-safe. */
+    public Map<Path, String> getFailureReasons() {
+        Map<Path, String> reasons = new LinkedHashMap<>();
+        for (DiskVolume volume : volumes) {
+            if (volume.getState() == DiskVolume.State.FAILED) {
+                reasons.put(volume.directory.path, volume.getFailureReason());
+            }
+        }
+        return reasons;
+    }
+
+    /** Thread-safe. */
     public List<Path> listFailedDirectories() {
-        return volumes.stream()
-                .filter(volume -> volume.getState() == DiskVolume.State.FAILED)
-                .map(volume -> volume.directory.path)
-                .toList();
+        return List.copyOf(getFailureReasons().keySet());
     }
 
     @Override

@@ -1,16 +1,14 @@
 package io.spongepool.node.storage.disk;
 
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The space, write rate and contention of one file system, which several directories may share. Thread-safe. */
+/** The write rate and contention of one disk, which several file systems may share. Thread-safe. */
 final class DiskDevice {
     private static final int SECTOR_BYTES = 512;
     private static final long UNLIMITED_BYTES = 1L << 50;
@@ -24,44 +22,21 @@ final class DiskDevice {
     final WriteRateEstimator writeRate = new WriteRateEstimator();
     final AtomicBoolean sampling = new AtomicBoolean();
 
-    /** The capacities of the slots on this device, those being written included. */
-    final AtomicLong slotBytes = new AtomicLong();
-
     final AtomicLong writtenBytes = new AtomicLong();
     private final AtomicLong startedBytes = new AtomicLong();
     private final AtomicLong completedBytes = new AtomicLong();
-    private final Set<DiskDirectory> directories = ConcurrentHashMap.newKeySet();
     private final ContentionDetector contentionDetector = new ContentionDetector();
-    private final long reserveBytes;
-    private final int maxUsagePercent;
-    private final Path statisticsFile;
-    private final Path dirtyLimitFile;
-    private volatile long lendableCapacityBytes;
+    private final @Nullable Path statisticsFile;
+    private final @Nullable Path dirtyLimitFile;
     private volatile long maxUnwrittenBytes = UNLIMITED_BYTES;
     private long lastWrittenBytes = Long.MAX_VALUE;
     private long lastOwnWrittenBytes;
-    private volatile long capacityBytes;
     private volatile boolean contended;
 
-    /** {@code deviceNumber} is the {@code st_dev} of the file system. */
-    DiskDevice(long deviceNumber, long reserveBytes, int maxUsagePercent) {
-        this.maxUsagePercent = maxUsagePercent;
-        this.reserveBytes = reserveBytes;
-        long major = (deviceNumber >>> 8) & 0xfff;
-        long minor = (deviceNumber & 0xff) | ((deviceNumber >>> 12) & 0xfff00);
-        Path device = Path.of("/sys/dev/block", major + ":" + minor);
-        // Jobs on other partitions compete for the same disk.
-        Path disk = Files.exists(device.resolve("partition")) ? device.resolve("..") : device;
-        statisticsFile = disk.resolve("stat");
-        dirtyLimitFile = disk.resolve("bdi/max_bytes");
-    }
-
-    long getAvailableBytes() {
-        return Math.max(0, capacityBytes - slotBytes.get());
-    }
-
-    long getLendableBytes() {
-        return Math.max(0, lendableCapacityBytes - slotBytes.get());
+    /** The files are in sysfs, and null for a file system without a block device. */
+    DiskDevice(@Nullable Path statisticsFile, @Nullable Path dirtyLimitFile) {
+        this.statisticsFile = statisticsFile;
+        this.dirtyLimitFile = dirtyLimitFile;
     }
 
     /** Returns the dirty bytes above which the kernel throttles writes to this device. */
@@ -86,28 +61,18 @@ final class DiskDevice {
         completedBytes.addAndGet(bytes);
     }
 
-    /** Measures the free space through {@code directory}, whose files count as the node's from now on. */
-    synchronized void sampleSpace(DiskDirectory directory, FileStore fileStore) throws IOException {
-        directories.add(directory);
-        // Files grow and shrink during the call, and the smaller sum never overstates the capacity.
-        long occupiedBytes = sumOccupiedBytes();
-        long usableBytes = fileStore.getUsableSpace();
-        long freeBytes = usableBytes + Math.min(occupiedBytes, sumOccupiedBytes());
-        capacityBytes = freeBytes - reserveBytes;
-        lendableCapacityBytes =
-                freeBytes - Math.max(reserveBytes, fileStore.getTotalSpace() / 100 * (100 - maxUsagePercent));
+    void sampleDirtyLimit() throws IOException {
         // Linux 6.2 added this file. Throttling starts midway between the limit and its half.
-        if (Files.exists(dirtyLimitFile)) {
+        if (dirtyLimitFile != null && Files.exists(dirtyLimitFile)) {
             maxUnwrittenBytes =
                     Long.parseLong(Files.readAllLines(dirtyLimitFile).get(0)) / 4 * 3;
         }
     }
 
-    void removeDirectory(DiskDirectory directory) {
-        directories.remove(directory);
-    }
-
     synchronized void sampleContention(long deviceBytesPerSecond, long unwrittenBytes) {
+        if (statisticsFile == null) {
+            return;
+        }
         long ownCompletedBytes = completedBytes.get();
         long[] fields;
         try {
@@ -116,7 +81,7 @@ final class DiskDevice {
                     .mapToLong(Long::parseLong)
                     .toArray();
         } catch (IOException e) {
-            // overlayfs, btrfs and ZFS have no block device of their own.
+            // The device was removed.
             contended = false;
             return;
         }
@@ -139,9 +104,5 @@ final class DiskDevice {
                         startedBytes.get(),
                         ownCompletedBytes + kernelWrittenBytes),
                 deviceBytesPerSecond);
-    }
-
-    private long sumOccupiedBytes() {
-        return directories.stream().mapToLong(DiskDirectory::getOccupiedBytes).sum();
     }
 }

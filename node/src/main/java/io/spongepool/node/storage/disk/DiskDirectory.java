@@ -38,6 +38,7 @@ final class DiskDirectory {
     private final Map<Long, DiskSegment> activeSegmentsByStream = new HashMap<>();
     private long occupiedBytes;
     private boolean releaseFailing;
+    private volatile boolean releasing;
     private volatile boolean direct = true;
 
     DiskDirectory(Path path, Map<Long, DiskSegment> segmentsById) {
@@ -122,6 +123,10 @@ final class DiskDirectory {
         segmentsWithFreedRanges.add(segment);
     }
 
+    synchronized boolean hasFreedRanges() {
+        return !segmentsWithFreedRanges.isEmpty() || releasing;
+    }
+
     synchronized long getOccupiedBytes() {
         return occupiedBytes;
     }
@@ -144,6 +149,7 @@ final class DiskDirectory {
         List<DiskSegment> segments;
         synchronized (this) {
             segments = List.copyOf(segmentsWithFreedRanges);
+            releasing = true;
         }
         IOException failure = null;
         for (DiskSegment segment : segments) {
@@ -153,6 +159,7 @@ final class DiskDirectory {
                 failure = e;
             }
         }
+        releasing = false;
         if (failure != null && !releaseFailing) {
             LOG.warn("Cannot return freed space in {}: {}", path, failure.toString());
         }

@@ -67,14 +67,14 @@ final class DiskWriter {
         volume.addSlotBytes(delta);
     }
 
-    /** Returns the space within the size cap, of which each device offers {@code deviceBytes}. */
-    synchronized long getAvailableBytes(ToLongFunction<DiskDevice> deviceBytes) {
+    /** Returns the space within the size cap, of which each file system offers {@code offeredBytes}. */
+    synchronized long getAvailableBytes(ToLongFunction<DiskSpace> offeredBytes) {
         return Math.max(
                 0,
                 Math.min(
                         maxBytes - slotBytes,
-                        DiskVolume.sumOverHealthyDevices(
-                                volumes, volume -> deviceBytes.applyAsLong(volume.getDevice()))));
+                        DiskVolume.sumOverHealthy(
+                                volumes, DiskVolume::getSpace, volume -> offeredBytes.applyAsLong(volume.getSpace()))));
     }
 
     private void submitRequest(Request request) {
@@ -116,9 +116,9 @@ final class DiskWriter {
         for (int step = 0; step < volumes.size(); step++) {
             DiskVolume volume = volumes.get(Math.floorMod(lastVolumeIndex + step, volumes.size()));
             double cost = (double) (volume.writeBack.getUnwrittenBytes() + capacity) / volume.getWriteBytesPerSecond()
-                    + (volume.getDevice().getLendableBytes() < capacity ? Integer.MAX_VALUE : 0);
+                    + (volume.getSpace().getLendableBytes() < capacity ? Integer.MAX_VALUE : 0);
             if (volume.getState() == DiskVolume.State.HEALTHY
-                    && volume.getDevice().getAvailableBytes() >= capacity
+                    && volume.getSpace().getAvailableBytes() >= capacity
                     && cost < bestCost) {
                 best = volume;
                 bestCost = cost;

@@ -22,11 +22,11 @@ final class WriteRateProbe {
 
     private WriteRateProbe() {}
 
-    /** Adds a sample to the estimator of {@code device}, unless it has no space or {@code cancelled} becomes true. */
-    static void measureDevice(DiskDevice device, DiskDirectory directory, BooleanSupplier cancelled)
+    /** Adds a sample to the estimator of {@code device}, in a file of up to {@code maxFileBytes}, unless {@code cancelled} becomes true. */
+    static void measureDevice(DiskDevice device, DiskDirectory directory, long maxFileBytes, BooleanSupplier cancelled)
             throws IOException {
-        long fileBytes = (device.getAvailableBytes() / 4) & -WRITE_BYTES;
-        if (fileBytes == 0) {
+        long fileBytes = maxFileBytes & -WRITE_BYTES;
+        if (fileBytes <= 0) {
             return;
         }
         ByteBuffer buffer = createRandomBuffer(BUFFER_BYTES);

@@ -26,33 +26,22 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     private final SlotAllocator allocator;
     private final PinTable pins;
     private final Executor workers;
-    /** Runs the copies to resident slots, which do not block. */
-    private final Executor copyExecutor;
-
     private final Executor core;
     private final AtomicInteger pendingWriteCount = new AtomicInteger();
 
-    public MappedMemoryStore(
-            SegmentSource source, Duration idleInterval, Executor workers, Executor copyExecutor, Executor core)
+    public MappedMemoryStore(SegmentSource source, Duration idleInterval, Executor workers, Executor core)
             throws IOException {
         this.segments = new SegmentTable(source);
         this.allocator = new SlotAllocator(segments, idleInterval);
         this.pins = new PinTable(allocator::freeSlot);
         this.workers = workers;
-        this.copyExecutor = copyExecutor;
         this.core = core;
     }
 
     /** Opens the store in {@code memoryDirectory}, whose contents outlive the process. */
     public static MappedMemoryStore openLocal(MemoryDirectory memoryDirectory, Executor workers, Executor core)
             throws IOException {
-        return new MappedMemoryStore(new TmpfsSegmentSource(memoryDirectory), IDLE_INTERVAL, workers, workers, core);
-    }
-
-    /** Opens a store in anonymous memory, which the kernel frees when the process ends. */
-    public static MappedMemoryStore openLent(Executor workers, Executor copyExecutor, Executor core)
-            throws IOException {
-        return new MappedMemoryStore(index -> new AnonymousSegment(), IDLE_INTERVAL, workers, copyExecutor, core);
+        return new MappedMemoryStore(new TmpfsSegmentSource(memoryDirectory), IDLE_INTERVAL, workers, core);
     }
 
     @Override
@@ -63,7 +52,7 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
         pendingWriteCount.incrementAndGet();
         long spareAddress = allocator.allocateSpareSlot(capacity);
         if (spareAddress != BuddySet.NONE) {
-            PayloadWorkers.runTask(copyExecutor, data.length(), () -> completeWrite(data, spareAddress, callback));
+            PayloadWorkers.runTask(workers, data.length(), () -> completeWrite(data, spareAddress, callback));
             return;
         }
         workers.execute(() -> {

@@ -69,7 +69,7 @@ public final class MemoryDirectory {
     public MappedFile openFile(Path file, int mappedBytes, boolean sparse) throws IOException {
         boolean onDisk = Files.isSymbolicLink(file);
         Path target = onDisk ? Files.readSymbolicLink(file) : file;
-        Object fileKey = BackingFile.readFileKey(target);
+        Object fileKey = Directories.readFileKey(target);
         return registerFile(
                 file, new BackingFile(NativeFile.open(target), target, fileKey, onDisk), mappedBytes, sparse);
     }
@@ -196,7 +196,7 @@ public final class MemoryDirectory {
         NativeFile file = NativeFile.create(target);
         try {
             writer.writeContent(file);
-            return new BackingFile(file, target, BackingFile.readFileKey(target), onDisk);
+            return new BackingFile(file, target, Directories.readFileKey(target), onDisk);
         } catch (IOException e) {
             file.close();
             Files.deleteIfExists(target);

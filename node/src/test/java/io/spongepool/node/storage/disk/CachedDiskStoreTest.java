@@ -23,6 +23,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ class CachedDiskStoreTest {
     Path root;
 
     private final StoreDriver driver = new StoreDriver();
+    private final MountGuard mountGuard = new MountGuard(Map.of(), "");
     private CachedDiskStore store;
 
     @AfterEach
@@ -187,7 +189,10 @@ class CachedDiskStoreTest {
         Path foreignFile = Files.writeString(first.resolve("notes.txt"), "not a segment");
 
         store = CachedDiskStore.open(
-                createSettings(List.of(second, first), 64 * MIB, 0, WRITE_RATE), driver.allocator, driver.core);
+                createSettings(List.of(second, first), 64 * MIB, 0, WRITE_RATE),
+                mountGuard,
+                driver.allocator,
+                driver.core);
         assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), MIB));
         assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), MIB));
         assertThat(store.restore(new DiskAddress(1, 0, MIB).encode(), MIB)).isFalse();
@@ -256,8 +261,8 @@ class CachedDiskStoreTest {
     }
 
     @Test
-    void failsOperationsOfOnlyDirectoryWhileItIsBlocked(
-            @TempDir(factory = TmpfsDirectoryFactory.class) Path directory) {
+    void failsOperationsOfOnlyDirectoryWhileItIsBlocked(@TempDir(factory = TmpfsDirectoryFactory.class) Path directory)
+            throws IOException {
         Object ioMonitor = startStoreAndGetIoMonitor(List.of(directory));
         List<Chunk> chunks = driver.writeChunks(store, 12, MIB);
         synchronized (ioMonitor) {
@@ -345,6 +350,20 @@ class CachedDiskStoreTest {
     }
 
     @Test
+    void filesStayWithinTheSizeCapWhileSlotsAreReplaced() throws IOException {
+        startStore(createSettings(List.of(root.resolve("a"), root.resolve("b")), 16 * MIB, 0, WRITE_RATE));
+        List<Chunk> chunks = new ArrayList<>(driver.writeChunks(store, 16, MIB));
+        for (int round = 0; round < 5; round++) {
+            List<Chunk> freed = chunks.subList(4, 12);
+            freeChunks(store, freed);
+            freed.clear();
+            chunks.addAll(driver.writeChunks(store, 8, MIB));
+            assertThat(TestMount.measureDiskUsage(root)).isLessThan(17 * MIB);
+        }
+        driver.verifyChunks(store, chunks);
+    }
+
+    @Test
     void rejectsDirectoryThatIsListedTwice() throws IOException {
         Path link = Files.createSymbolicLink(root.resolve("link"), root);
 
@@ -353,9 +372,10 @@ class CachedDiskStoreTest {
     }
 
     /** Returns the monitor of the first directory's device, which each read from disk takes. */
-    private Object startStoreAndGetIoMonitor(List<Path> directories) {
+    private Object startStoreAndGetIoMonitor(List<Path> directories) throws IOException {
         store = new CachedDiskStore(
                 createSettings(directories, 32 * MIB, 0, WRITE_RATE),
+                mountGuard,
                 Duration.ofSeconds(5),
                 driver.allocator,
                 driver.core);
@@ -393,7 +413,7 @@ class CachedDiskStoreTest {
     }
 
     private void startStore(DiskSettings settings) throws IOException {
-        store = CachedDiskStore.open(settings, driver.allocator, driver.core);
+        store = CachedDiskStore.open(settings, mountGuard, driver.allocator, driver.core);
         store.finishRestore();
     }
 

@@ -23,13 +23,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class MappedMemoryStoreTest {
     private static final Duration NEVER_IDLE = Duration.ofHours(1);
@@ -48,21 +45,19 @@ class MappedMemoryStoreTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsChunksIntactWhileMemoryIsReusedAndReleased(boolean lent) throws IOException {
-        openStore(lent, Duration.ofMillis(5));
+    @Test
+    void keepsChunksIntactWhileMemoryIsReusedAndReleased() throws IOException {
+        openStore(Duration.ofMillis(5));
         freeChunks(store, driver.runRandomWorkload(store, 100));
 
         await().atMost(TIMEOUT).until(() -> store.getResidentBytes() == 0);
         assertThat(directory).isEmptyDirectory();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void returnsFragmentedMemoryDownToResidentLimit(boolean lent) throws IOException {
-        long initialBytes = measureResidentBytes(lent);
-        openStore(lent, NEVER_IDLE);
+    @Test
+    void returnsFragmentedMemoryDownToResidentLimit() throws IOException {
+        long initialBytes = TestMount.measureDiskUsage(directory);
+        openStore(NEVER_IDLE);
         List<Chunk> chunks = new ArrayList<>(driver.writeChunks(store, 3000, 4 * KIB));
         chunks.addAll(driver.writeChunks(store, 40, MIB));
         Collections.shuffle(chunks, new Random(1));
@@ -73,14 +68,14 @@ class MappedMemoryStoreTest {
         store.setResidentLimit(remainingBytes);
 
         await().atMost(TIMEOUT).until(() -> store.getResidentBytes() == remainingBytes);
-        assertThat(measureResidentBytes(lent) - initialBytes).isEqualTo(remainingBytes);
+        assertThat(TestMount.measureDiskUsage(directory) - initialBytes).isEqualTo(remainingBytes);
         driver.verifyChunks(store, remaining);
         freeChunks(store, remaining);
     }
 
     @Test
     void reusesFreedSlotOnlyAfterItsLastViewIsReleased() throws IOException {
-        openStore(true, NEVER_IDLE);
+        openStore(NEVER_IDLE);
         Chunk chunk = driver.writeChunk(store, 2 * MIB);
         Payload view = driver.readRange(store, chunk, 0, chunk.length());
         Payload slice = view.share();
@@ -96,7 +91,7 @@ class MappedMemoryStoreTest {
 
     @Test
     void appendsSmallAndLargePayloads() throws IOException {
-        openStore(false, NEVER_IDLE);
+        openStore(NEVER_IDLE);
         Payload data = driver.createPayload(StoreDriver.createBytes(MIB, 5));
         long address = driver.<Long>startCall(callback -> store.write(data.slice(0, 1), MIB, callback))
                 .join();
@@ -112,7 +107,7 @@ class MappedMemoryStoreTest {
 
     @Test
     void prefaultsOnlyWhileGrowingAndWithinResidentLimit() throws IOException {
-        openStore(true, NEVER_IDLE);
+        openStore(NEVER_IDLE);
         store.setResidentLimit(40 * MIB);
         driver.writeChunk(store, 100);
         assertThat(store.getResidentBytes()).isEqualTo(2 * MIB);
@@ -124,7 +119,7 @@ class MappedMemoryStoreTest {
 
     @Test
     void rejectsDoubleFree() throws IOException {
-        openStore(true, NEVER_IDLE);
+        openStore(NEVER_IDLE);
         List<Chunk> chunks = driver.writeChunks(store, 1, 100);
         freeChunks(store, chunks);
 
@@ -133,7 +128,7 @@ class MappedMemoryStoreTest {
 
     @Test
     void restoresClaimedSlotsAndReleasesTheRest() throws IOException {
-        openStore(false, NEVER_IDLE);
+        openStore(NEVER_IDLE);
         List<Chunk> chunks = driver.runRandomWorkload(store, 10);
         List<Chunk> restored = chunks.subList(0, 30);
         store.close();
@@ -144,7 +139,7 @@ class MappedMemoryStoreTest {
         assertThat(store.restore(1L << 40, MIB)).isFalse();
         store.finishRestore();
 
-        assertThat(measureResidentBytes(false))
+        assertThat(TestMount.measureDiskUsage(directory))
                 .isEqualTo(store.getResidentBytes())
                 .isEqualTo(restored.stream().mapToLong(Chunk::capacity).sum());
         assertThat(Files.getPosixFilePermissions(directory.resolve("segment-0")))
@@ -156,7 +151,7 @@ class MappedMemoryStoreTest {
     @Test
     void answersNoSpaceOnFullTmpfsAndRecoversAfterFrees() throws IOException {
         try (TestMount mount = TestMount.mountTmpfs(directory, 16 * MIB)) {
-            openStore(false, NEVER_IDLE);
+            openStore(NEVER_IDLE);
             List<Chunk> chunks = driver.fillStore(store, 64 * KIB);
             assertThat(mount.getUsedBytes()).isEqualTo(15 * MIB).isEqualTo(chunks.size() * 64L * KIB);
 
@@ -187,24 +182,9 @@ class MappedMemoryStoreTest {
         segment.getMapping().close();
     }
 
-    private void openStore(boolean lent, Duration idleInterval) throws IOException {
-        SegmentSource source = lent
-                ? index -> new AnonymousSegment()
-                : new TmpfsSegmentSource(new MemoryDirectory(directory, List::of));
-        store = new MappedMemoryStore(source, idleInterval, driver.workers, driver.workers, driver.core);
+    private void openStore(Duration idleInterval) throws IOException {
+        SegmentSource source = new TmpfsSegmentSource(new MemoryDirectory(directory, List::of));
+        store = new MappedMemoryStore(source, idleInterval, driver.workers, driver.core);
         store.finishRestore();
-    }
-
-    /** Returns what the kernel reports. Lent segments are the only mappings of their size that are excluded from dumps. */
-    private long measureResidentBytes(boolean lent) throws IOException {
-        if (!lent) {
-            return TestMount.measureDiskUsage(directory);
-        }
-        return Pattern.compile("(?s)\nSize: +65536 kB.*?\nRss: +(\\d+) kB.*?VmFlags:([^\n]*)")
-                .matcher(String.join("\n", Files.readAllLines(Path.of("/proc/self/smaps"))))
-                .results()
-                .filter(match -> match.group(2).contains(" dd"))
-                .mapToLong(match -> Long.parseLong(match.group(1)) * KIB)
-                .sum();
     }
 }
