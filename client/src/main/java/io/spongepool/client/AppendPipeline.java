@@ -275,7 +275,7 @@ final class AppendPipeline extends BufferHolder {
         try {
             buffer.trimCapacity(length);
             // After a refusal, the caller should learn of the next one.
-            if (session.refused
+            if (session.refusal != null
                     || appends.getFailure() != null
                     || !file.isUsable()
                     || !memory.cache.addFile(

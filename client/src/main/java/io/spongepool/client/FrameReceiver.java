@@ -39,16 +39,20 @@ final class FrameReceiver {
         return ProtocolVersion.negotiateVersion(input);
     }
 
-    /** Blocks until a reply arrives, and handles it and those that have arrived with it. Call it without the lock. */
-    void receiveReplies() throws IOException {
+    /** Blocks until a reply arrives, and handles it and those that have arrived with it. Returns whether one had a body. Call it without the lock. */
+    boolean receiveReplies() throws IOException {
         while (input.remaining() < FrameHeader.BYTES) {
             readChannel(Request.EMPTY_BODY);
         }
         lock.lock();
         try {
+            boolean hadBody = false;
             while (input.remaining() >= FrameHeader.BYTES) {
-                receiveReply(FrameHeader.decode(input));
+                FrameHeader header = FrameHeader.decode(input);
+                hadBody |= header.bodyLength() > 0;
+                receiveReply(header);
             }
+            return hadBody;
         } finally {
             connection.signalProgress();
             lock.unlock();

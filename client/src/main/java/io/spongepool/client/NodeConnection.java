@@ -32,6 +32,8 @@ final class NodeConnection implements Runnable {
     private static final int BATCH_BYTES = 256 << 10;
 
     private static final int BATCH_REQUESTS = 64;
+    private static final int MIN_DEFERRED_REPLIES = 2;
+    private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** The session that the connection serves. Its methods run with the lock held. */
     interface Listener {
@@ -49,7 +51,7 @@ final class NodeConnection implements Runnable {
     final Path socket;
 
     private final Condition progress;
-    private final Condition reconnectWakeup;
+    private final Condition receiverWakeup;
     private final RequestQueue requests = new RequestQueue();
     private final Thread receivingThread;
     private volatile @Nullable RequestFailure failure;
@@ -68,6 +70,7 @@ final class NodeConnection implements Runnable {
 
     private boolean awaited;
     private boolean reconnectingSlowly;
+    private boolean deferring;
     private long silentNanos;
     private long lastWakeupNanos;
     private long blockedNanos;
@@ -76,7 +79,7 @@ final class NodeConnection implements Runnable {
         this.socket = socket;
         this.lock = lock;
         progress = lock.newCondition();
-        reconnectWakeup = lock.newCondition();
+        receiverWakeup = lock.newCondition();
         receivingThread = createThread(this, "spongepool-receive");
     }
 
@@ -195,7 +198,7 @@ final class NodeConnection implements Runnable {
             failure = cause;
             transport.close();
             progress.signalAll();
-            reconnectWakeup.signal();
+            receiverWakeup.signal();
         }
     }
 
@@ -300,7 +303,26 @@ final class NodeConnection implements Runnable {
     private void receiveReplies(FrameReceiver receiver) throws IOException {
         version = receiver.receivePreamble();
         while (failure == null) {
-            receiver.receiveReplies();
+            if (!receiver.receiveReplies()) {
+                deferReceiving();
+            }
+        }
+    }
+
+    /** Lets the short replies of a deep pipeline accumulate while no caller waits, so that they share a wake-up. */
+    @SuppressWarnings("WaitNotInLoop") // An early read is harmless.
+    private void deferReceiving() throws IOException {
+        lock.lock();
+        try {
+            if (waiterCount == 0 && requests.getSentCount() >= MIN_DEFERRED_REPLIES) {
+                deferring = true;
+                receiverWakeup.awaitNanos(DEFERRAL_NANOS);
+            }
+        } catch (InterruptedException e) {
+            throw new IOException("The receiving thread was interrupted", e);
+        } finally {
+            deferring = false;
+            lock.unlock();
         }
     }
 
@@ -319,7 +341,7 @@ final class NodeConnection implements Runnable {
         awaited = waiterCount > 0;
         try {
             // An idle session also reattaches, because a node that cannot see this process would end it.
-            reconnectWakeup.awaitNanos(
+            receiverWakeup.awaitNanos(
                     attemptCount == 0 ? RECONNECT_NANOS / 50 : reconnectingSlowly ? PING_NANOS : RECONNECT_NANOS);
         } catch (InterruptedException e) {
             // The thread is private, and the status would close the next transport.
@@ -334,9 +356,9 @@ final class NodeConnection implements Runnable {
             lastWakeupNanos = startNanos;
         }
         if (sender == null || !sender.sendNow()) {
-            if (sender == null && reconnectingSlowly) {
+            if (deferring || (sender == null && reconnectingSlowly)) {
                 reconnectingSlowly = false;
-                reconnectWakeup.signal();
+                receiverWakeup.signal();
             }
             boolean interrupted = Thread.interrupted();
             waiterCount++;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadPipeline extends BufferHolder {
     private static final int PAGE_BYTES = Segment.PAGE_BYTES;
     private static final int INITIAL_READ_AHEAD_BYTES = 1 << 20;
-    private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
+    private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
     private static final int MAX_READ_BYTES = 512 << 10;
 
     private final CRC32 crc = new CRC32();

@@ -35,6 +35,10 @@ final class RequestQueue {
         unsentRequests.addFirst(assignId(request));
     }
 
+    int getSentCount() {
+        return sentRequests.size();
+    }
+
     int getUnsentCount() {
         return unsentRequests.size();
     }

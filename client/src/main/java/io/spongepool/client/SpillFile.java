@@ -98,6 +98,7 @@ public final class SpillFile {
                 session.connection.signalProgress();
             }
             if (submitted) {
+                session.refusalExpiryNanos = System.nanoTime();
                 Request request = new Request(MessageType.DELETE);
                 request.fileId = id;
                 session.connection.submitRequest(request);

@@ -48,8 +48,11 @@ public final class SpillSession implements Closeable {
     /** The length of the last call that read a file's first bytes. */
     int firstCallBytes;
 
-    /** Whether the node has refused the last append. */
-    boolean refused;
+    /** The node's refusal of the last append, if any, and the time up to which it is taken to hold for the next. */
+    @Nullable
+    RequestFailure refusal;
+
+    long refusalExpiryNanos;
 
     private final ByteBuffer identity;
     private TierBytes storedBytes = TierBytes.ZERO;

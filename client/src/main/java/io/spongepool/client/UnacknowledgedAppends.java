@@ -11,10 +11,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One file's appends from their submission to their reply. Guarded by the memory's lock unless a method says otherwise. */
 final class UnacknowledgedAppends {
+    private static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final SpillFile file;
     private final SpillSession session;
     private final ClientMemory memory;
@@ -64,6 +67,14 @@ final class UnacknowledgedAppends {
     void submitAppend(long offset, @Nullable TransferBuffer buffer, int length, int flags, int endChecksum) {
         if (buffer != null) {
             buffer.trimCapacity(length);
+        }
+        // A full node takes a while to refuse each append, which thousands of open files would pay in turn.
+        if (keepsRefusedBytes
+                && length > 0
+                && pendingCount == 0
+                && firstFailure == null
+                && System.nanoTime() - session.refusalExpiryNanos < 0) {
+            firstFailure = session.refusal;
         }
         AppendRequest request = new AppendRequest(offset, buffer, length, flags, endChecksum);
         if (firstFailure != null) {
@@ -166,13 +177,16 @@ final class UnacknowledgedAppends {
         void onComplete() {
             chargePending(-1);
             if (failure == null) {
-                session.refused &= length == 0;
+                session.refusal = length == 0 ? session.refusal : null;
                 recordAcknowledgment(this);
                 if ((flags & FrameHeader.SEAL) != 0) {
                     memory.cache.unpinFile(file);
                 }
             } else if (firstFailure == null) {
-                session.refused |= failure.code == ErrorCode.NO_SPACE;
+                if (failure.code == ErrorCode.NO_SPACE) {
+                    session.refusal = failure;
+                    session.refusalExpiryNanos = System.nanoTime() + REFUSAL_NANOS;
+                }
                 firstFailure = file.cachedContents.isEmpty() ? failure : null;
             }
             if (buffer != null && failure != null && hasRefusedBytes() && file.isUsable()) {

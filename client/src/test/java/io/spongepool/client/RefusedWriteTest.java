@@ -108,6 +108,20 @@ class RefusedWriteTest {
     }
 
     @Test
+    void overflowsManyWritersWithFewRequests() throws IOException {
+        node.maxFileBytes = 0;
+        for (int index = 0; index < 300; index++) {
+            ByteArrayOutputStream overflow = new ByteArrayOutputStream();
+            try (SpillOutputStream output = session.createFile().openOutputStream(overflow)) {
+                output.write(expected, index, 10);
+                output.sync();
+            }
+            assertThat(overflow.toByteArray()).isEqualTo(Arrays.copyOfRange(expected, index, index + 10));
+        }
+        assertThat(node.requests).hasSizeLessThan(100);
+    }
+
+    @Test
     void truncatesFileWhenOverflowStreamFails() throws IOException {
         node.maxFileBytes = MIB;
         OutputStream overflow = OutputStream.nullOutputStream();

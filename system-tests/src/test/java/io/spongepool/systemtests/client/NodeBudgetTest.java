@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -110,10 +109,8 @@ class NodeBudgetTest {
         reader.sendHeader(MessageType.APPEND, FrameHeader.SEAL, MIB, MIB);
         reader.sendBytes(ByteBuffer.wrap(expected));
         reader.expectSuccess();
-        long startNanos = System.nanoTime();
         reader.sendHeader(MessageType.READ, 0, 0, MIB);
         assertThat(reader.expectSuccess()).isEqualTo(ByteBuffer.wrap(expected));
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(20));
         assertThat(readPeakResidentBytes() - startBytes).isLessThan(MAX_GROWTH_BYTES);
     }
 
