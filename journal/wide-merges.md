@@ -1,0 +1,49 @@
+# The node's buffers in wide merges
+
+**Problem.** 1,000 MiB from remote memory took 2.1 s as 100 runs, 21 s as 2,000 and over 75 s as 5,000. A merge reads its
+runs in turn, so once the cache was full, LRU evicted the range that was needed next. Prefetch of unread files stopped at
+a quarter of the buffer, and a small task's reads queued behind a large task's prefetch.
+
+## Shares
+
+Nothing is evicted to make room. Prefetch stays within a file's share, and a read that misses uses a reserve and is not kept.
+
+| Rule | Why |
+|---|---|
+| 3/8 of the capacity is divided by session, then by file; 3/8 by file | A narrow merge keeps a deep queue beside a wide one, and the shares still add up |
+| 1/4 goes by recently read bytes | Runs with disjoint keys are read one at a time while all are open |
+| While a merge opens its runs, the session's file count stands for its width | The first runs would take what the last ones need |
+| Under 64 KiB, a share is one transfer of whole requests | Halves would double the messages, and the file is not read again for a whole round |
+| A share under one request gets one, first come first served | The hit rate then falls gradually with the width |
+| After a refusal, files lose what exceeds twice their share | Otherwise a stalled reader keeps the buffer |
+| An idle file expires only with its session, or after 8 capacities of other reads | In a slow merge every file is idle for over 10 s |
+
+`MergeTest` in the simulator has an eighth of the default buffer and no CPU cost. There, 120 MiB take 0.31 s as 12 runs, and
+0.32, 0.30 and 0.30 s as 125, 1,250 and 2,500, with each byte fetched once. Three merges at once take at most 1.3 times as
+long as one, and fetch 1.02 times their bytes. Behind a large task on disks, a small one reads its file in 33 ms.
+
+**Failed.** Without a reserve for next requests, a merge beside a stalled reader took 1.9 s instead of 0.9 s: the files that
+came first filled the cache, and the others missed on every read. That version also took the unread files for the width,
+which is wrong on a second pass. The two were fixed together.
+
+## The cost of a message
+
+With each byte fetched once, 10,000 runs are 130,000 gets of 8 KiB and 250,000 reads, and CPU is the limit. Real nodes, 500
+MiB as 5,000 runs with half the default buffer, 6 holders, a load average of 60 to 110; three turns, of which the first is
+cold. Each row adds to the one before.
+
+| Change | Owner core-s | Holders core-s | Wake-ups, thousands |
+|---|---|---|---|
+| Shares only | 9.9, 7.2, 7.1 | 13.9, 5.9, 5.9 | 67, 49, 53 |
+| Timers share deadlines | 9.9, 6.9, 6.2 | 14.6, 5.5, 5.0 | 59, 42, 47 |
+| Payloads up to 32 KiB share records | 10.5, 7.0, 5.8 | 11.8, 5.9, 4.8 | 64, 45, 53 |
+| Prefetches leave in batches | 9.2, 5.4, 6.2 | 10.6, 4.4, 5.0 | 41, 30, 39 |
+| Chunks in the page cache, and a client that reads ahead by the first call's length | 7.2, 4.5, 4.6 | 13.7, 6.8, 6.3 | 48, 42, 34 |
+| Cached reads share a thread hop and an `open` (one turn lost to a reconnection) | 7.6, 4.3 | 13.6, 4.9 | 42, 28 |
+
+Wrong guess: that these costs set the elapsed time, which stayed near 5 s through the first four rows. Half of it was the
+first pass over the runs: a call of 4,099 bytes needs two blocks, and the client had requested one.
+
+**The goal of twice the time of 100 runs is missed on real nodes.** The last row reads in 2.8 s, and 50 runs in 0.6 to 0.8 s.
+The profile is flat, at about 20 us of the owner for each read or get on this loaded machine. What would help is fewer
+messages, which takes more buffer for each run.
