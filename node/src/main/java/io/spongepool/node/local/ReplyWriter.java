@@ -15,9 +15,9 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +32,10 @@ final class ReplyWriter {
     /** After this many copied bytes, the client is told at once, so that it works while the next ones are copied. */
     private static final int FLUSH_THRESHOLD_BYTES = 256 << 10;
 
-    /** A buffer of frames, and the requests whose replies end in it. */
-    private record Batch(ByteBuf bytes, List<FrameHeader> requests) {}
+    /** A buffer of frames, and the replies in it that are not completely written. */
+    private record Batch(ByteBuf bytes, Queue<Reply> replies) {}
+
+    private record Reply(FrameHeader request, int endIndex) {}
 
     private final ClientConnection connection;
     private final ClientStream stream;
@@ -158,8 +160,14 @@ final class ReplyWriter {
         unflushedFileBytes = 0;
         blocked = false;
         while (!batches.isEmpty() && !blocked) {
-            stream.writeBytes(batches.getFirst().bytes());
-            blocked = batches.getFirst().bytes().isReadable();
+            Batch batch = batches.getFirst();
+            stream.writeBytes(batch.bytes());
+            // The client may use the window of each reply as soon as it has that reply.
+            while (!batch.replies().isEmpty()
+                    && batch.replies().element().endIndex() <= batch.bytes().readerIndex()) {
+                finishRequest(batch.replies().remove().request());
+            }
+            blocked = batch.bytes().isReadable();
             if (!blocked) {
                 releaseBatch(batches.removeFirst());
             }
@@ -191,7 +199,7 @@ final class ReplyWriter {
             finishRequest(request);
         } else {
             Batch batch = writeHeader(type, flags, bodyLength, request.requestId());
-            batch.requests().add(request);
+            batch.replies().add(new Reply(request, batch.bytes().writerIndex() + bodyLength));
             bodyWriter.accept(batch.bytes());
         }
     }
@@ -210,14 +218,14 @@ final class ReplyWriter {
             int capacity = bytes <= FrameHeader.BYTES || bytes > 2 * BATCH_BYTES
                     ? Math.max(bytes, BATCH_BYTES)
                     : Math.max(BATCH_BYTES, 8 * bytes);
-            batches.add(new Batch(allocator.directBuffer(capacity, capacity), new ArrayList<>()));
+            batches.add(new Batch(allocator.directBuffer(capacity, capacity), new ArrayDeque<>()));
         }
         return batches.getLast();
     }
 
     private void releaseBatch(Batch batch) {
         batch.bytes().release();
-        batch.requests().forEach(this::finishRequest);
+        batch.replies().forEach(reply -> finishRequest(reply.request()));
     }
 
     private void finishRequest(FrameHeader request) {

@@ -8,6 +8,7 @@ import io.spongepool.client.SpillFile;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.WireText;
@@ -108,6 +109,22 @@ class InvalidRequestTest extends SharedClusterTest {
                     .isInstanceOf(IOException.class);
         }
         assertThat(owner.getLogFile()).content().contains("exceed the window");
+    }
+
+    @Test
+    void servesClientThatKeepsItsWindowFull() throws IOException {
+        int length = 16_000;
+        try (RawConnection connection = openRawSession()) {
+            connection.sendHeader(MessageType.APPEND, FrameHeader.SEAL, length, length);
+            connection.sendBytes(ByteBuffer.allocate(length));
+            connection.expectSuccess();
+            for (int count = 0; count < 20_000; count++) {
+                if (count >= ProtocolLimits.MAX_PENDING_REQUESTS) {
+                    assertThat(connection.expectSuccess().remaining()).isEqualTo(length);
+                }
+                connection.sendHeader(MessageType.READ, 0, 0, length);
+            }
+        }
     }
 
     @Test
