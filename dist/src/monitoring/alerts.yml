@@ -9,6 +9,23 @@ groups:
         labels: {severity: critical, promise: P6}
         annotations:
           summary: "{{ $labels.instance }} has been down for 30 s, so its tasks will fail."
+      - alert: SpongepoolMembersDown
+        expr: min(spongepool_down_members > 0)
+        for: 5m
+        labels: {severity: warning, promise: P4}
+        annotations:
+          summary: "{{ $value }} nodes have stopped reporting; 'spongepool status' names them."
+      - alert: SpongepoolNodeProblems
+        expr: spongepool_problems > 0
+        for: 5m
+        labels: {severity: warning, promise: P7}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} problems; its /health lists them."
+      - alert: SpongepoolDataUnreadable
+        expr: spongepool_unreadable_bytes > 0
+        labels: {severity: critical, promise: P1}
+        annotations:
+          summary: "Tasks on {{ $labels.instance }} have unreadable data; start the nodes that are down."
       - alert: SpongepoolStripesDegraded
         expr: spongepool_degraded_stripes > 0
         for: 2m
@@ -35,7 +52,7 @@ groups:
         for: 5m
         labels: {severity: warning, promise: P3}
         annotations:
-          summary: "The disks of {{ $labels.instance }} have become too slow or too full for the memory that they back."
+          summary: "The disks of {{ $labels.instance }} are too slow for its unwritten chunks, so a reclaim may be late."
       - alert: SpongepoolDiskFailed
         expr: spongepool_failed_disk_directories > 0
         for: 5m
@@ -48,7 +65,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused writes because the cluster was full."
       - alert: SpongepoolCapacityLow
-        expr: sum(spongepool_disk_available_bytes - spongepool_backing_bytes) < 0.25 * sum(spongepool_stored_bytes)
+        expr: sum(spongepool_disk_lendable_bytes) < 0.25 * sum(spongepool_stored_bytes)
         for: 1m
         labels: {severity: warning, promise: P4}
         annotations:

@@ -44,6 +44,7 @@ class HealthCheckTest {
         cluster.writeFile();
         cluster.killNode(holder);
         holder.disk.corruptSlots(1);
+        holder.disk.device.bytesPerSecond = 2L * StatusFixture.CHUNK_BYTES;
         cluster.startNode(holder);
         assertSafeAfterHealthCheck(holder);
     }

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -129,12 +130,10 @@ public final class RosterFile {
     private static void writeCopy(Path file, StoredRoster stored) {
         Path temporaryFile = file.resolveSibling(FILE_NAME + ".new");
         try {
-            Files.writeString(
-                    temporaryFile,
-                    GSON.toJson(stored),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.DSYNC);
+            Files.deleteIfExists(temporaryFile);
+            Files.createFile(
+                    temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Files.writeString(temporaryFile, GSON.toJson(stored), StandardOpenOption.DSYNC);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             LOG.info("Cannot write the member list {}: {}", file, DisplayText.describeError(e));

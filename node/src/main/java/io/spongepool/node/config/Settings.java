@@ -57,7 +57,7 @@ public final class Settings {
             "admin.users",
             NONE,
             createListParser(NAME, 16),
-            "Unix users, by name or number, who may reclaim, drain and end a container's sessions besides root and the node's user. The YARN service needs the NodeManager's user here.");
+            "Unix users, by name or number, who may reclaim, drain, dismiss nodes and end sessions besides root and the node's user. The YARN service needs the NodeManager's user here.");
     public static final Setting<String> MACHINE_ID = defineSetting(
             "machine.id",
             AUTO,

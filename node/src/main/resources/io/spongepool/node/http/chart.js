@@ -30,7 +30,7 @@ export function renderChart(stale) {
     "data-key": `${className} ${startMillis}`,
     style: {
       right: `${(100 * (lastMillis - endMillis)) / WINDOW_MILLIS}%`,
-      width: `${(100 * (endMillis - startMillis)) / WINDOW_MILLIS}%`,
+      width: `calc(${(100 * (endMillis - startMillis)) / WINDOW_MILLIS}% + 0.5px)`,
     },
   }, ...bars);
   const columns = [];

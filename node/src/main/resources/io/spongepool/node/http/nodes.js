@@ -29,7 +29,7 @@ export function formatVersion(node) {
 function formatUsage(node) {
   if (isReleasing(node)) return `${formatSize(node.reclaimRemainingBytes)} left`;
   if (node.state !== "ACTIVE") return formatState(node);
-  return node.lendLimitBytes === 0 ? "not lending" : `${formatSize(node.lentBytes)} of ${formatSize(node.lendLimitBytes)}`;
+  return node.lendLimitBytes === 0 ? "not lending" : `lends ${formatSize(node.lentBytes)}`;
 }
 
 /** Returns the nodes that match the search text, those with exactly that host name first. */
