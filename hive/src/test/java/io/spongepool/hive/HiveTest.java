@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,31 @@ class HiveTest extends AbstractYarnTest {
                         skewJoin),
                 MAPREDUCE);
         assertThat(results.get("skew-join").getCounter("SKEWJOINFOLLOWUPJOBS")).isEqualTo(1);
+    }
+
+    @Test
+    @Tag("long")
+    void spillsInterleavedContainersOfHybridGraceJoin() throws Exception {
+        // Each filter is always true and halves Hive's estimate, so the hash table exceeds its memory.
+        String filters = LongStream.range(1, 7)
+                .mapToObj(factor -> "length(payload) * " + factor + " = " + factor * Words.WORD_BYTES)
+                .collect(Collectors.joining(" AND "));
+        HiveScript script = createScript(
+                "SET hive.auto.convert.join=true",
+                "SET hive.auto.convert.join.noconditionaltask.size=36000000",
+                "SET hive.mapjoin.hybridgrace.hashtable=true",
+                "SET hive.tez.dynamic.semijoin.reduction=false",
+                "hybrid: SELECT least(facts.payload, lookup.payload) FROM facts JOIN (SELECT id, payload FROM facts WHERE "
+                        + filters + ") lookup ON facts.id = lookup.id");
+        startClusters(configurePool(), 3);
+        JobResult result = waitForResults(startWithAgent(script, LOCAL_FETCH)).get("hybrid");
+
+        assertThat(result.digest())
+                .isEqualTo(
+                        JobResult.computeDigest(LongStream.range(0, ROW_COUNT).mapToObj(Words::generateWord)));
+        assertThat(result.getCounter("SPILLED_BYTES")).isGreaterThan(TABLE_BYTES / 4);
+        assertThat(result.counters()).doesNotContainKeys("FALLBACK_TASKS", "NUM_FAILED_TASKS");
+        assertThat(yarn.findLogLines("Deserializing spilled hash partition")).isNotEmpty();
     }
 
     @Test
