@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
  * have their default values. The directory of a failed test is kept.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("fault")
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 abstract class FaultTestBase {
     static final long MIB = 1 << 20;
