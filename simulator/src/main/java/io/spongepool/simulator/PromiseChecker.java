@@ -24,6 +24,7 @@ final class PromiseChecker {
 
     private static final List<Metric> USAGE_GAUGES = List.of(
             Metric.SESSIONS,
+            Metric.METADATA_BYTES,
             Metric.STAGING_BYTES,
             Metric.READ_BUFFER_BYTES,
             Metric.LOCAL_MEMORY_BYTES,
@@ -67,10 +68,15 @@ final class PromiseChecker {
                 || nodes.stream().limit(owner.settings.getSeeds().size()).anyMatch(isFaulty)) {
             return;
         }
+        // A node keeps room for the repair of its own stripes, on top of this.
         long requiredBytes = 2L * owner.settings.getChunkBytes();
         List<SimulatedNode> withSpace = nodes.stream()
                 .filter(isFaulty.negate())
-                .filter(node -> node.disk.getAvailableBytes() >= requiredBytes
+                .filter(node -> node.disk.getAvailableBytes()
+                                >= requiredBytes
+                                        + node.getStatus().get(Metric.DEGRADED_STRIPES)
+                                                * 2
+                                                * owner.settings.getChunkBytes()
                         && now - node.disk.getLastFreeNanos() > STALENESS_NANOS)
                 .toList();
         Violation.check(

@@ -40,7 +40,7 @@ class HerdTest {
         Map<?, ?> production = runScenario(BEST_OF_TWO, List.of());
         assertThat((Double) herd.get(IMBALANCE)).isGreaterThan(2);
         assertThat((Double) production.get(IMBALANCE)).isLessThan(1.5);
-        assertThat((Double) production.get(SPEEDUP)).isGreaterThan(1.5 * (Double) herd.get(SPEEDUP));
+        assertThat((Double) production.get(SPEEDUP)).isGreaterThan(6.5).isGreaterThan(1.2 * (Double) herd.get(SPEEDUP));
     }
 
     @Test

@@ -132,6 +132,32 @@ class ReleaseBudgetTest {
         assertThat(client.hasPendingRequests()).isFalse();
     }
 
+    @Test
+    void repairGetsFreedSpaceBeforeNewWrites() {
+        addNodes(6, 0, 200L * CHUNK_BYTES);
+        startNodes();
+        SimulatedNode owner = nodes.get(1);
+        SimulatedClient neighbor = createClient(nodes.get(2));
+        appendChunks(neighbor, 0, 0, 500L * CHUNK_BYTES);
+        queue.runFor(60 * SECOND);
+        appendChunks(createClient(owner), 0, 0, Long.MAX_VALUE);
+        queue.runFor(120 * SECOND);
+        assertThat(failures).extracting(Failure::kind).containsExactly(Failure.Kind.NO_SPACE);
+        nodes.get(5).faultyUntilNanos = Long.MAX_VALUE;
+        nodes.get(5).kill();
+        queue.runFor(7 * SECOND);
+        assertThat(owner.getStatus().get(Metric.DEGRADED_STRIPES)).isPositive();
+
+        // New tasks take what the neighbor frees, long before the repair delay has passed.
+        neighbor.exit(true);
+        for (SimulatedNode node : nodes.subList(0, 5)) {
+            appendChunks(new SimulatedClient(node, 100, failures::add), 0, 0, Long.MAX_VALUE);
+        }
+        queue.runFor(90 * SECOND);
+
+        assertThat(owner.getStatus().get(Metric.DEGRADED_STRIPES)).isZero();
+    }
+
     private List<SimulatedNode> addNodes(int count, long poolBytes, long diskBytes) {
         List<SimulatedNode> added = IntStream.range(nodes.size(), nodes.size() + count)
                 .mapToObj(index -> new SimulatedNode(

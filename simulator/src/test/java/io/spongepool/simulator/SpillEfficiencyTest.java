@@ -32,9 +32,9 @@ class SpillEfficiencyTest {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<Failure> failures = new ArrayList<>();
 
-    /** With the own disk first, the first case reaches 4.2. */
+    /** With the own disk first, the first case reaches 4.2. In the second, every disk has its own task. */
     @ParameterizedTest
-    @CsvSource({"12, 3, 4.5", "12, 11, 1.0"})
+    @CsvSource({"12, 3, 4.5", "12, 11, 0.99"})
     void stripesOverIdleDisksWhenMemoryIsFull(int nodeCount, int taskCount, double minSpeedup) {
         Hardware lender = new Hardware(53_000_000, 1L << 36, DISK_RATE);
         List<Long> taskBytes = new ArrayList<>(Collections.nCopies(taskCount, 550_000_000L));

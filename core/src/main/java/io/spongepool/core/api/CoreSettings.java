@@ -42,6 +42,11 @@ public interface CoreSettings {
         return 64L << 20;
     }
 
+    /** Returns the heap that the metadata of files and chunks may take. */
+    default long getMetadataBytes() {
+        return 800L << 20;
+    }
+
     /** Returns the link's rate, or the operator's cap if that is lower. */
     default long getLinkBytesPerSecond() {
         return 1_250_000_000L;

@@ -18,6 +18,7 @@ public final class NodeContext {
     public final Environment environment;
     public final Metrics metrics = new Metrics();
     public final Problems problems;
+    public final MetadataBudget metadata;
     public final Ticker ticker;
     private final Trigger compaction;
 
@@ -25,6 +26,7 @@ public final class NodeContext {
         this.self = self;
         this.settings = settings;
         this.environment = environment;
+        this.metadata = new MetadataBudget(settings.getMetadataBytes());
         this.problems = new Problems(environment.scheduler());
         this.compaction = new Trigger(environment.scheduler(), compactLog);
         this.ticker =

@@ -166,11 +166,15 @@ final class Admission {
     }
 
     private long getLendableMemoryBytes() {
-        return Math.max(0, reclaimer.getAdmissionLimitBytes() - capacity.getLentBytes());
+        return context.metadata.canHoldChunk()
+                ? Math.max(0, reclaimer.getAdmissionLimitBytes() - capacity.getLentBytes())
+                : 0;
     }
 
     private long getDiskFreeBytes() {
-        return !reclaimer.isDraining() && context.environment.metadataLog().canGrow()
+        return !reclaimer.isDraining()
+                        && context.metadata.canHoldChunk()
+                        && context.environment.metadataLog().canGrow()
                 ? capacity.getLendableDiskBytes()
                 : 0;
     }

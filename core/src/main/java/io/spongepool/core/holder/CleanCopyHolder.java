@@ -74,6 +74,7 @@ final class CleanCopyHolder {
         copy.ownerCopies.put(copy.sequence, copy);
         copies.add(copy);
         usedBytes.add(length);
+        context.metadata.chargeHeldChunks(1);
         store.write(
                 put.data(),
                 Callback.of(
@@ -153,6 +154,7 @@ final class CleanCopyHolder {
         if (copies.remove(copy)) {
             copy.ownerCopies.remove(copy.sequence);
             usedBytes.subtract(copy.length);
+            context.metadata.chargeHeldChunks(-1);
             if (copy.address != UNWRITTEN) {
                 store.free(copy.address);
             }

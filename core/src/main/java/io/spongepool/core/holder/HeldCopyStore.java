@@ -171,7 +171,8 @@ final class HeldCopyStore {
         chargeCopy(copy, -1);
     }
 
-    private void chargeCopy(HeldCopy copy, long sign) {
+    private void chargeCopy(HeldCopy copy, int sign) {
+        context.metadata.chargeHeldChunks(sign);
         if (copy.inMemory) {
             memory.chargeBytes(sign * copy.getSlotBytes());
         } else {

@@ -85,7 +85,7 @@ public final class Owner {
         ledger = new CopyLedger(context, capacity, holders, deletes, progress);
         cleanCopies = new CleanCopyTable(context, holders, workingSet, identity, deletes);
         leases = new LeaseRenewer(context, holders, identity, ledger, deletes);
-        redundancy = new RedundancyMonitor(context, holders, identity, ledger);
+        redundancy = new RedundancyMonitor(context, capacity, holders, identity, ledger);
         DestinationSelector selector = new DestinationSelector(context, capacity, workingSet);
         mover = new Mover(context, capacity, holders, identity, ledger, cleanCopies, deletes, selector, progress);
         sweep = new CapacitySweep(context, membership, requests, holders, workingSet, selector, this::onClusterFull);
@@ -145,6 +145,7 @@ public final class Owner {
         leases.onTick();
         cleanCopies.onTick();
         reader.onTick();
+        redundancy.onTick();
         repairer.onTick();
         updatePlacementRates();
         reserveDisksForTasks();

@@ -55,7 +55,7 @@ final class OwnerRecovery {
                     .map(state -> applyChunkState(file, state))
                     .toList());
         } else if (record instanceof LogRecord.FileDeleted deleted) {
-            OwnedFile file = getSession(deleted.sessionNumber()).getFiles().remove(deleted.fileId());
+            OwnedFile file = getSession(deleted.sessionNumber()).removeFile(deleted.fileId());
             if (file != null) {
                 file.getChunks().forEach(Chunk::clearLocation);
             }

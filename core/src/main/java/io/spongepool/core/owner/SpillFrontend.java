@@ -151,7 +151,7 @@ final class SpillFrontend implements SpillService {
     @Override
     public void deleteFile(SessionId id, long fileId) {
         Session session = sessions.find(id);
-        OwnedFile file = session == null ? null : session.getFiles().remove(fileId);
+        OwnedFile file = session == null ? null : session.removeFile(fileId);
         if (file != null) {
             context.appendRecord(new LogRecord.FileDeleted(file.getSession().getNumber(), fileId));
             fileReleaser.accept(file);
@@ -185,7 +185,7 @@ final class SpillFrontend implements SpillService {
             return new Failure(
                     Failure.Kind.NO_SPACE, "The session has reached its limit of " + MAX_FILES_PER_SESSION + " files");
         }
-        return context.environment.metadataLog().canGrow() ? null : SessionTable.LOG_FULL;
+        return context.environment.metadataLog().canGrow() ? session.checkMetadataBudget() : SessionTable.LOG_FULL;
     }
 
     private @Nullable Failure checkRange(long offset, int length) {

@@ -27,6 +27,7 @@ public final class Capacity {
     private final WriteQueue writeQueue;
     private final List<Consumer<Set<Long>>> writeBackFailureListeners = new ArrayList<>();
     private long poolLimitBytes;
+    private long repairReserveBytes;
     private boolean poolLimitKnown;
     private long diskFailureNanos = Durations.NEVER;
     private long diskSaturationNanos = Durations.NEVER;
@@ -103,12 +104,22 @@ public final class Capacity {
 
     /** Returns the disk space for the node's own chunks, in memory or not. */
     public long getDiskFreeBytes() {
+        return subtractQueuedBytes(disk.getAvailableBytes() - repairReserveBytes);
+    }
+
+    /** Returns the disk space for repaired chunks. */
+    public long getRepairDiskBytes() {
         return subtractQueuedBytes(disk.getAvailableBytes());
+    }
+
+    /** Withholds disk space from new chunks. This node's disks can take a member of any of its stripes. */
+    public void setRepairReserve(long bytes) {
+        repairReserveBytes = bytes;
     }
 
     /** Returns the disk space for other nodes' chunks, in memory or not. */
     public long getLendableDiskBytes() {
-        return subtractQueuedBytes(disk.getLendableBytes());
+        return Math.min(getDiskFreeBytes(), subtractQueuedBytes(disk.getLendableBytes()));
     }
 
     /** Returns the queued bytes that keep the disks busy without adding much latency. */
@@ -143,6 +154,8 @@ public final class Capacity {
     }
 
     public void updateGauges() {
+        context.metrics.set(Metric.METADATA_BYTES, context.metadata.getUsedBytes());
+        context.metrics.set(Metric.METADATA_LIMIT_BYTES, context.metadata.getLimitBytes());
         context.metrics.set(Metric.POOL_LIMIT_BYTES, poolLimitBytes);
         context.metrics.set(Metric.LOCAL_MEMORY_BYTES, localMemory.getUsedBytes());
         context.metrics.set(Metric.LENT_BYTES, getLentBytes());

@@ -28,6 +28,8 @@ public enum Metric {
     FILES("Files of open sessions."),
     STAGING_BYTES("Staging space in use."),
     STAGING_LIMIT_BYTES("Staging size."),
+    METADATA_BYTES("Estimated heap in use for the metadata of files and chunks."),
+    METADATA_LIMIT_BYTES("Limit on that heap."),
     READ_BUFFER_BYTES("Read buffer space in use."),
     POOL_LIMIT_BYTES("Current limit on local and lent chunks together."),
     LOCAL_MEMORY_BYTES("Pool memory occupied by this node's sessions."),

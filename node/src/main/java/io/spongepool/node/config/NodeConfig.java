@@ -177,6 +177,12 @@ public final class NodeConfig implements CoreSettings {
         return inboundBufferBytes;
     }
 
+    /** The old generation is two thirds of the heap, and a nearly full one makes collections frequent. */
+    @Override
+    public long getMetadataBytes() {
+        return Runtime.getRuntime().maxMemory() / 5 * 2;
+    }
+
     @Override
     public long getLinkBytesPerSecond() {
         return linkBytesPerSecond;

@@ -1,6 +1,7 @@
 package io.spongepool.core.owner.ledger;
 
 import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.Reconciliation;
@@ -12,6 +13,7 @@ import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.owner.session.Stripe;
+import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.Text;
@@ -28,15 +30,19 @@ import org.jspecify.annotations.Nullable;
 /** Tells operators which of this owner's stripes have lost their redundancy, and which data is unreadable. */
 public final class RedundancyMonitor {
     private final NodeContext context;
+    private final Capacity capacity;
     private final HolderTable holders;
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
     private final Map<OwnedFile, Long> unreadableBytesByFile = new LinkedHashMap<>();
     private final Map<Session, Long> lostBytesBySession = new HashMap<>();
     private int degradedStripeCount;
+    private long lastScanNanos;
 
-    public RedundancyMonitor(NodeContext context, HolderTable holders, OwnerIdentity identity, CopyLedger ledger) {
+    public RedundancyMonitor(
+            NodeContext context, Capacity capacity, HolderTable holders, OwnerIdentity identity, CopyLedger ledger) {
         this.context = context;
+        this.capacity = capacity;
         this.holders = holders;
         this.identity = identity;
         this.ledger = ledger;
@@ -48,7 +54,10 @@ public final class RedundancyMonitor {
         return degradedStripeCount;
     }
 
-    /** Updates the gauges and problems, in time proportional to the number of lost and unreachable chunks. */
+    /**
+     * Updates the gauges, the problems and the disk space that is kept for repair,
+     *  in time proportional to the number of lost and unreachable chunks.
+     */
     public void scanStripes() {
         recordLosses();
         Set<Chunk> missingChunks = new LinkedHashSet<>(ledger.getDamagedChunks());
@@ -59,13 +68,24 @@ public final class RedundancyMonitor {
         missingChunks.forEach(chunk -> missingCounts.merge(chunk.getStripe(), 1, Integer::sum));
         degradedStripeCount = missingCounts.size();
         unreadableBytesByFile.clear();
+        long repairableBytes = 0;
         for (Chunk chunk : missingChunks) {
-            if (!chunk.isParity() && missingCounts.getOrDefault(chunk.getStripe(), 0) > 1) {
+            if (missingCounts.getOrDefault(chunk.getStripe(), 0) == 1) {
+                repairableBytes += chunk.getSlotBytes();
+            } else if (!chunk.isParity()) {
                 unreadableBytesByFile.merge(chunk.getFile(), (long) chunk.getLength(), Long::sum);
             }
         }
+        capacity.setRepairReserve(repairableBytes);
         context.metrics.set(
                 Metric.UNREADABLE_BYTES, unreadableBytesByFile.values().stream().reduce(0L, Long::sum));
+    }
+
+    public void onTick() {
+        if (context.getNanos() - lastScanNanos >= Durations.SECOND) {
+            lastScanNanos = context.getNanos();
+            scanStripes();
+        }
     }
 
     /** Requests a renewal from each holder that has not confirmed its copies since {@code requestedMark}. */

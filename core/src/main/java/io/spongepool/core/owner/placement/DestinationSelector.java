@@ -77,7 +77,9 @@ public final class DestinationSelector {
     public Destination selectDestination(Chunk chunk, Move.Purpose purpose) {
         int slotBytes = chunk.getSlotBytes();
         boolean memoryAllowed = chunk.getFile().getSession().isWithinQuota(context.settings, slotBytes);
-        boolean localSpace = capacity.getDiskFreeBytes() >= slotBytes;
+        boolean localSpace =
+                (purpose == Move.Purpose.REPAIR ? capacity.getRepairDiskBytes() : capacity.getDiskFreeBytes())
+                        >= slotBytes;
         boolean localMemory = memoryAllowed
                 && purpose != Move.Purpose.LOCAL_DISK_PLACEMENT
                 && capacity.getPoolFreeBytes() >= slotBytes;

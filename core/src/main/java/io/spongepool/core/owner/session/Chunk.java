@@ -2,6 +2,7 @@ package io.spongepool.core.owner.session;
 
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.port.DiskStore;
@@ -38,6 +39,7 @@ public final class Chunk {
     public Chunk(OwnedFile file, int index) {
         this.file = file;
         this.index = index;
+        file.chargeMetadata(MetadataBudget.CHUNK_BYTES);
     }
 
     public OwnedFile getFile() {

@@ -3,6 +3,7 @@ package io.spongepool.core.owner.session;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.core.api.Failure;
+import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import java.util.ArrayDeque;
@@ -41,6 +42,7 @@ public final class OwnedFile {
 
     private State state = State.OPEN;
     private long length;
+    private long metadataBytes;
 
     /** Chunks below this offset do not wait for a full stripe. */
     private long flushOffset;
@@ -48,6 +50,7 @@ public final class OwnedFile {
     public OwnedFile(Session session, long id) {
         this.session = session;
         this.id = id;
+        chargeMetadata(MetadataBudget.FILE_BYTES);
     }
 
     public Session getSession() {
@@ -100,6 +103,16 @@ public final class OwnedFile {
             chunk.setOffset(length);
             length += chunk.getLength();
         }
+    }
+
+    /** Counts heap that is released with this file. */
+    public void chargeMetadata(int bytes) {
+        metadataBytes += bytes;
+        session.chargeMetadata(bytes);
+    }
+
+    long getMetadataBytes() {
+        return metadataBytes;
     }
 
     public void discardReadyChunks() {

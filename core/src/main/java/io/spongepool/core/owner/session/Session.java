@@ -1,16 +1,20 @@
 package io.spongepool.core.owner.session;
 
 import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.status.SessionStatus;
+import io.spongepool.core.status.Text;
 import io.spongepool.protocol.Tier;
 import io.spongepool.protocol.TierBytes;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The files and usage of one task attempt. */
 public final class Session {
@@ -42,13 +46,16 @@ public final class Session {
     final ByteCounter userMemoryBytes;
 
     private final ByteCounter cleanCopyBytes = new ByteCounter("session clean copies");
+    private final MetadataBudget metadata;
+    private long metadataBytes;
     private TierBytes writtenBytes = TierBytes.ZERO;
     private TierBytes storedBytes = TierBytes.ZERO;
 
     private boolean attached;
     private long detachNanos;
 
-    Session(long number, SessionDescriptor descriptor, ByteCounter userMemoryBytes) {
+    Session(long number, SessionDescriptor descriptor, ByteCounter userMemoryBytes, MetadataBudget metadata) {
+        this.metadata = metadata;
         this.number = number;
         this.descriptor = descriptor;
         this.userMemoryBytes = userMemoryBytes;
@@ -126,6 +133,35 @@ public final class Session {
     public boolean isWithinQuota(CoreSettings settings, long additionalBytes) {
         return memoryBytes.get() + additionalBytes <= settings.getSessionMemoryQuotaBytes()
                 && userMemoryBytes.get() + additionalBytes <= settings.getUserMemoryQuotaBytes();
+    }
+
+    /** Removes a file, and returns it if it existed. */
+    public @Nullable OwnedFile removeFile(long fileId) {
+        OwnedFile file = files.remove(fileId);
+        if (file != null) {
+            chargeMetadata(-file.getMetadataBytes());
+        }
+        return file;
+    }
+
+    /** Returns why the session may not add files or chunks, or null. */
+    public @Nullable Failure checkMetadataBudget() {
+        return metadata.canGrow(metadataBytes)
+                ? null
+                : new Failure(
+                        Failure.Kind.NO_SPACE,
+                        "The node's metadata has reached its limit of " + Text.formatMebibytes(metadata.getLimitBytes())
+                                + ", of which this session's " + files.size() + " files take "
+                                + Text.formatMebibytes(metadataBytes) + "; use fewer files, or raise the node's -Xmx");
+    }
+
+    void chargeMetadata(long delta) {
+        metadataBytes += delta;
+        metadata.chargeOwnBytes(delta);
+    }
+
+    void releaseAllMetadata() {
+        chargeMetadata(-metadataBytes);
     }
 
     public void chargeCleanCopy(long delta) {

@@ -82,7 +82,8 @@ public final class SessionTable {
         Session session = new Session(
                 number,
                 descriptor,
-                memoryByUser.computeIfAbsent(descriptor.userId(), unused -> new ByteCounter("user memory")));
+                memoryByUser.computeIfAbsent(descriptor.userId(), unused -> new ByteCounter("user memory")),
+                context.metadata);
         sessions.put(descriptor.id(), session);
         return session;
     }
@@ -90,6 +91,7 @@ public final class SessionTable {
     /** Removes a session without logging it or freeing its files. */
     public void remove(Session session) {
         sessions.remove(session.getDescriptor().id());
+        session.releaseAllMetadata();
     }
 
     public void close(Session session) {

@@ -5,7 +5,7 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.status.Text;
 import org.jspecify.annotations.Nullable;
 
-/** The optional limits on the bytes of a session and of a user, in all tiers together. */
+/** The limits on a session's growth: the node's metadata budget, and the optional quotas for all tiers together. */
 public final class TotalQuota {
     private final NodeContext context;
     private final SessionTable sessions;
@@ -17,6 +17,10 @@ public final class TotalQuota {
 
     /** Returns the refusal of {@code additionalBytes} more for {@code session}, or null if they are within the quotas. */
     public @Nullable Failure findViolation(Session session, long additionalBytes) {
+        Failure metadataFailure = session.checkMetadataBudget();
+        if (metadataFailure != null) {
+            return metadataFailure;
+        }
         long sessionQuotaBytes = context.settings.getSessionTotalQuotaBytes();
         if (getTotalBytes(session) + additionalBytes > sessionQuotaBytes) {
             return createRefusal("The session", "quota.session-total", sessionQuotaBytes);

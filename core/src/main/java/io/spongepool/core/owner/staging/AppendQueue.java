@@ -69,7 +69,6 @@ public final class AppendQueue {
     /** Refuses all queued appends that still lack staging space. */
     public void refuseBlockedAppends(String reason) {
         admitAppends(reason);
-        progress.request();
     }
 
     private void admitAppends(@Nullable String refusalReason) {

@@ -2,6 +2,7 @@ package io.spongepool.core.owner.session;
 
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.Location;
 import io.spongepool.protocol.SessionId;
 
@@ -14,7 +15,8 @@ public final class TestFiles {
                 number,
                 new SessionDescriptor(
                         new SessionId(0, number), new SessionDescriptor.Token(0, number), "task", "", 0, 0, 0),
-                new ByteCounter("user memory"));
+                new ByteCounter("user memory"),
+                new MetadataBudget(Long.MAX_VALUE));
     }
 
     public static OwnedFile createFile(Session session, int chunkCount, int chunkBytes) {

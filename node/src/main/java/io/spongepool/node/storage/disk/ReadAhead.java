@@ -18,7 +18,7 @@ import java.util.concurrent.ExecutorService;
  * kernel's own read-ahead is too short for that, and forgets its state when a file is closed. Thread-safe.
  */
 final class ReadAhead {
-    private static final long WINDOW_MILLIS = 100;
+    private static final long WINDOW_MILLIS = 200;
     private static final int MIN_WINDOW_BYTES = 128 << 10;
     private static final int MAX_WINDOW_BYTES = 16 << 20;
     /** The windows of a merge's first runs leave room for at least this many others. */

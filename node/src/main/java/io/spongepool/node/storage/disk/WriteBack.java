@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * an upper bound that corrects itself when it matters.
  */
 final class WriteBack {
-    /** A batch of this duration spends about a twentieth of it on a hard disk's seek. */
-    private static final long BATCH_MILLIS = 160;
+    /** A batch of this duration spends 4% of it on a hard disk's seek. */
+    private static final long BATCH_MILLIS = 200;
 
     private static final int MIN_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_BYTES = 32 << 20;

@@ -1,8 +1,7 @@
-package io.spongepool.simulator;
+package io.spongepool.core.owner.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spongepool.core.owner.placement.PlacementPlanner;
 import io.spongepool.core.owner.placement.PlacementPlanner.Action;
 import io.spongepool.core.owner.placement.PlacementPlanner.Availability;
 import io.spongepool.protocol.TierBytes;
