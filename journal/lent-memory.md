@@ -1,5 +1,7 @@
 # Lent memory: anonymous huge pages, and 32 MiB of prefaulting
 
+Replaced by the design in pool-memory.md.
+
 ## Problem
 
 A lender receives chunks at up to 1,200 MiB/s into memory that it has usually just taken from the OS, because idle

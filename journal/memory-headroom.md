@@ -1,5 +1,7 @@
 # The default headroom: an eighth of the memory
 
+Replaced by the design in pool-memory.md.
+
 ## Problem
 
 A task that grows on a full lender must not be killed or stalled. A process touches memory at gigabytes a second, and

@@ -1,5 +1,7 @@
 # Strict tier order against overflow
 
+Replaced by the rule in placement-model.md.
+
 **Problem.** At the peak, disk backing limits memory to 30% of the bytes, so the disks decide the result.
 
 One run each on an idle 32-core VM, except where two are listed.

@@ -1,0 +1,62 @@
+# Pool memory is the page cache of the disk files
+
+This replaces the designs in lent-memory.md and memory-headroom.md, and the direct I/O of disk-store.md.
+
+## Problem
+
+Release 0.1.0 lent anonymous memory and kept local chunks on tmpfs. The kernel can reclaim neither, so the node had to
+evict faster than another process grew. When it lost that race on two machines, both nodes were killed and most files
+became unreadable, without any machine having failed.
+
+## What is possible without privileges
+
+If every machine may take its memory back at once and at any rate, each byte must be on some disk, or in pages that the
+kernel itself will write before it reuses them. Parity does not help, since all members of a stripe can go together.
+
+| Candidate | Verdict |
+|---|---|
+| Anonymous memory and a faster eviction | A race that the node loses at some rate, and always while it is paused |
+| Anonymous memory behind a cushion of dirty page cache, which the node refills as the kernel drains it | Rejected on paper. The dirty limit is a share of free and file pages, so it falls to zero under pressure, and the refill blocks exactly when it is needed |
+| Anonymous memory with swap, or `memory.high` on the containers | Safe, but needs root or YARN |
+| Dirty pages of a shared mapping | Counted and throttled like any others |
+| **Page cache of disk files** | Safe by construction. The kernel admits 15% of the available memory at full speed, and the rest at the disk's rate |
+| **`MADV_FREE` memory, for chunks that are also on a disk** | Safe, and not subject to the dirty limit. See clean-copies.md |
+
+Both safe designs were built. The first is the pool; the second adds to it at the peak.
+
+The price is fixed: beyond the dirty allowance every byte passes through a disk once. For the first user's peak that is
+16.6 TB over 500 disks, or 211 s, and a last read of at least 30 s, against about 960 s for local files. So 4x is the
+ceiling of any design that is safe with default kernel settings. The fluid model's 4.4x assumes 100 s of unwritten bytes for
+each disk, twice what the kernel allows.
+
+## Decisions inside the store
+
+- **The node counts unwritten bytes itself and writes them with `sync_file_range`.** `cachestat` needs Linux 6.5. If the
+  kernel has written a range first, the call returns at once, so the count is an upper bound that corrects itself. Leaving
+  all write-back to the kernel would give owners no warning before a holder's `write` blocks.
+- **`mincore` finds what the kernel dropped**, for one page of each chunk, at most 5,120 chunks a second.
+- **No preallocation.** With delayed allocation, a file that is unlinked in time costs no disk I/O. Punching a hole writes the
+  range first on XFS and older ext4, so streams have their own files of at most 64 MiB, which tend to die whole.
+- **Large chunks are written one per call.** The first version coalesced them. The kernel then put two chunks of 1 MiB in one
+  2 MiB folio, and `POSIX_FADV_DONTNEED` dropped neither: a test found 2 of 8 evicted chunks still cached.
+- **The backing time fell from 70 to 50 s.** In the simulator, a reclaim of 70 s of dirty data beside the reads of a repair
+  missed the deadline. Reads take turns with the write-back, so the budget needs a factor of two.
+- **A budget that falls does not stop writers.** They keep a quarter of the disk's rate. Otherwise a disk that slows fivefold
+  would block every task for minutes.
+
+## Experiments that changed nothing
+
+`peak` with 15 owners and 10 lenders at half the scaled rates, so that one 8-core VM had enough CPU. One run each, all with
+clean copies. Local files would take about 220 s.
+
+| Variant | Slowest (s) | Mean (s) | Seeks |
+|---|---|---|---|
+| Budget at the throttle level, batches of 160 ms; by a testbed error lenders had up to 128 MiB more | 91.4 | 72.6 | 21,507 |
+| Budget below the kernel's background threshold, batches of 320 ms | 89.6 | 73.7 | 22,442 |
+| Budget at the throttle level, batches of 1 s | 92.4 | 75.6 | 21,692 |
+| Budget below the background threshold, batches of 1 s | 90.3 | 72.1 | 20,368 |
+
+Wrong guess: that the kernel's flusher, interleaving with the node's, caused the seeks. The last three rows also evicted
+parity and chunks that had been read whenever a full lender was asked for memory. That gained nothing here or in the
+simulator (3.59x against 3.60x) and added small write-backs on lenders, so it was not kept.
+
