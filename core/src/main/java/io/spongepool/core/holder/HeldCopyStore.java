@@ -174,9 +174,9 @@ final class HeldCopyStore {
     private void chargeCopy(HeldCopy copy, int sign) {
         context.metadata.chargeHeldChunks(sign);
         if (copy.inMemory) {
-            memory.chargeBytes(sign * copy.getSlotBytes());
+            memory.chargeBytes((long) sign * copy.getSlotBytes());
         } else {
-            diskBytes.add(sign * copy.getSlotBytes());
+            diskBytes.add((long) sign * copy.getSlotBytes());
         }
     }
 }
