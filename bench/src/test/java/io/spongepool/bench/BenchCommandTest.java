@@ -88,6 +88,26 @@ class BenchCommandTest {
     }
 
     @Test
+    void measuresEachGroupOfSweepWithThreadsOnOtherHome() throws Exception {
+        JsonObject report = readReport(startScenario(
+                "--json",
+                "--home=" + Launcher.getHome(),
+                "--set=sequential=true",
+                "--set=tasks.reducer.threads=4",
+                "--set=tasks.small.size=2m",
+                "--set=tasks.small.warm-up=100ms",
+                "--set=tasks.small.wait-for-redundancy=true"));
+
+        for (String store : List.of("disk", "spongepool")) {
+            assertThat(getSummary(report, store).getAsJsonObject("groups").keySet())
+                    .containsExactly("reducer", "small");
+            assertThat(getSummary(report, store).getAsJsonArray("tasks"))
+                    .extracting(task -> task.getAsJsonObject().get("bytes").getAsLong())
+                    .containsExactlyInAnyOrder(SPILLED_BYTES, 2L << 20);
+        }
+    }
+
+    @Test
     void removesTestbedAfterSignal() throws Exception {
         Process process = startScenario(
                 "--set=stores=spongepool", "--set=tasks.reducer.repeat-for=200s", "--set=nodes.disk-rate=64 MiB/s");

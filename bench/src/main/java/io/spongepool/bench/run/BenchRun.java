@@ -55,7 +55,7 @@ public final class BenchRun {
                 .filter(process -> !testbedProcesses.contains(process))
                 .toList();
         // Memory counts from here, since a store may keep pages from the warm-up for reuse.
-        HostUsage usage = new HostUsage(recorder, servers, deployment.listMemoryDirectories());
+        HostUsage usage = new HostUsage(recorder, servers, deployment);
         if (!servers.isEmpty()) {
             WarmUp.runTasks(testbed, store, deployment, recorder);
         }
@@ -72,7 +72,7 @@ public final class BenchRun {
         diskUsage.startMeasurement();
         long initialNetworkBytes = countNetworkBytes();
         runActivities(usage);
-        diskUsage.recordResults(recorder);
+        diskUsage.endMeasurement(recorder);
         Thread.sleep(scenario.coolDown().toMillis());
         usage.sampleUsage();
         recorder.totals.put("network_bytes", (double) (countNetworkBytes() - initialNetworkBytes));
@@ -89,7 +89,7 @@ public final class BenchRun {
                 recorder.errors.add("The kernel killed a process on worker " + node.index() + " for lack of memory");
             }
         }
-        testbed.endRun();
+        testbed.checkWriteback();
         return recorder.createResult(testbed, store);
     }
 
@@ -140,6 +140,14 @@ public final class BenchRun {
             monitor = new ClusterMonitor(testbed, spongepool, recorder);
             reclaimMeter = new ReclaimMeter(testbed, spongepool, recorder);
             prepareFaults(new FaultInjector(testbed, spongepool, monitor, reclaimMeter, diskUsage), writers, faults);
+            if (!tasks.isEmpty() && tasks.stream().allMatch(task -> task.waitsForFaults() && task.scanCount() == 0)) {
+                // Only an untimed verification follows the faults, and it would take longer than the rest of the run.
+                activities.add(startMillis -> {
+                    writers.await();
+                    faults.await();
+                    diskUsage.endMeasurement(recorder);
+                });
+            }
         }
     }
 

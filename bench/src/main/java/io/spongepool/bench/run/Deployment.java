@@ -2,7 +2,6 @@ package io.spongepool.bench.run;
 
 import io.spongepool.bench.scenario.NodeSpec;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -26,8 +25,8 @@ public interface Deployment {
         return Duration.ZERO;
     }
 
-    /** Returns the servers' directories on tmpfs, which count as their memory. */
-    default List<Path> listMemoryDirectories() {
-        return List.of();
+    /** Returns the servers' memory that is not anonymous: their files on tmpfs and in the page cache. */
+    default long measureFileMemoryBytes() throws IOException {
+        return 0;
     }
 }

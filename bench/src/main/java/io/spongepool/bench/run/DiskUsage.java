@@ -3,6 +3,7 @@ package io.spongepool.bench.run;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.bench.scenario.NodeSpec;
+import io.spongepool.bench.testbed.Cleanup;
 import io.spongepool.bench.testbed.Concurrency;
 import io.spongepool.bench.testbed.DiskCounters;
 import io.spongepool.bench.testbed.EmulatedDisk;
@@ -17,6 +18,8 @@ final class DiskUsage {
     private record Start(DiskCounters counters, long nanos) {}
 
     private final Testbed testbed;
+    private final Cleanup jobProcesses;
+    private boolean ended;
     private final Map<EmulatedDisk, DiskJob> jobs = new ConcurrentHashMap<>();
     private final Map<EmulatedDisk, DiskCounters> initialCounters = new HashMap<>();
 
@@ -26,6 +29,7 @@ final class DiskUsage {
     /** Removes the traces of the warm-up from the disks, and starts the jobs that do not wait for a fault. */
     DiskUsage(Testbed testbed) throws IOException, InterruptedException {
         this.testbed = testbed;
+        this.jobProcesses = testbed.cleanup.createScope();
         Concurrency.runConcurrently(testbed.listEmulatedDisks(), EmulatedDisk::flushAndTrim);
         Concurrency.runConcurrently(testbed.nodes, node -> {
             if (node.diskJobReaderCount() > 0 && !testbed.getEmulatedDisks(node).isEmpty()) {
@@ -43,7 +47,7 @@ final class DiskUsage {
         for (Map.Entry<EmulatedDisk, DiskJob> entry : jobs.entrySet()) {
             if (!jobStarts.containsKey(entry.getKey())) {
                 jobStarts.put(entry.getKey(), new Start(readStoreCounters(entry.getKey()), System.nanoTime()));
-                entry.getValue().startReaders(testbed.cleanup);
+                entry.getValue().startReaders(jobProcesses);
             }
         }
     }
@@ -56,7 +60,20 @@ final class DiskUsage {
         }
     }
 
-    void recordResults(RunRecorder recorder) throws IOException {
+    /** Records the results, stops the jobs and removes the disks' delays. Later calls do nothing. */
+    synchronized void endMeasurement(RunRecorder recorder) throws IOException {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        recordResults(recorder);
+        jobProcesses.close();
+        for (EmulatedDisk disk : testbed.listEmulatedDisks()) {
+            disk.scaleServiceTime(0);
+        }
+    }
+
+    private void recordResults(RunRecorder recorder) throws IOException {
         for (NodeSpec node : testbed.nodes) {
             for (EmulatedDisk disk : testbed.getEmulatedDisks(node)) {
                 DiskCounters counters = readStoreCounters(disk);

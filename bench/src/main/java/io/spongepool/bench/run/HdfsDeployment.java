@@ -42,8 +42,8 @@ final class HdfsDeployment implements Deployment {
     }
 
     @Override
-    public List<Path> listMemoryDirectories() {
-        return List.of(directory);
+    public long measureFileMemoryBytes() throws IOException {
+        return Commands.measureAllocatedBytes(List.of(directory));
     }
 
     private List<String> createCommand(Class<?> mainClass, Path serverDirectory, String... arguments) {

@@ -1,6 +1,5 @@
 package io.spongepool.bench.run;
 
-import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,13 +12,13 @@ import java.util.Map;
 final class HostUsage {
     private final RunRecorder recorder;
     private final Map<ProcessHandle, Duration> serverCpuTimes = new HashMap<>();
-    private final List<Path> memoryDirectories;
+    private final Deployment deployment;
     private final long initialMemoryBytes;
 
     /** Starts measuring memory. */
-    HostUsage(RunRecorder recorder, List<ProcessHandle> servers, List<Path> memoryDirectories) throws IOException {
+    HostUsage(RunRecorder recorder, List<ProcessHandle> servers, Deployment deployment) throws IOException {
         this.recorder = recorder;
-        this.memoryDirectories = memoryDirectories;
+        this.deployment = deployment;
         servers.forEach(server -> serverCpuTimes.put(server, Duration.ZERO));
         this.initialMemoryBytes = measureMemoryBytes();
     }
@@ -60,6 +59,6 @@ final class HostUsage {
         return serverCpuTimes.keySet().stream()
                         .mapToLong(server -> readStatusBytes(server.pid(), "RssAnon"))
                         .sum()
-                + Commands.measureAllocatedBytes(memoryDirectories);
+                + deployment.measureFileMemoryBytes();
     }
 }

@@ -4,11 +4,13 @@ import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.testbed.HostShare;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.bench.testbed.VirtualNetwork;
+import io.spongepool.bench.testbed.WorkerMemory;
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.Launcher;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
+import io.spongepool.node.cluster.os.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import java.util.stream.Collectors;
 /** Real node processes on a testbed. */
 public final class SpongepoolDeployment implements Deployment {
     private static final int SEED_COUNT = 3;
+    private static final int HEADROOMS_PER_WORKER = 8;
     private static final Duration PLACEMENT_IDLE_TIMEOUT = Duration.ofMillis(200);
 
     /** A node's JVM after its start. */
@@ -42,7 +45,7 @@ public final class SpongepoolDeployment implements Deployment {
         for (NodeSpec node : testbed.nodes) {
             int index = testbed.nodes.indexOf(node);
             createSettings(testbed, node).forEach((key, value) -> builder.setting(index, key, value));
-            List<String> prefix = new ArrayList<>(testbed.admitProcess(node, NODE_PROCESS_BYTES));
+            List<String> prefix = new ArrayList<>(testbed.admitProcess(node, NODE_PROCESS_BYTES + getUsedBytes(node)));
             testbed.getNetwork().ifPresent(network -> {
                 prefix.addAll(network.getCommandPrefix(node));
                 builder.setting(index, "node.host", VirtualNetwork.getAddress(node));
@@ -54,6 +57,24 @@ public final class SpongepoolDeployment implements Deployment {
             testbed.cleanup.defer(started);
             return started;
         });
+        for (NodeSpec node : testbed.nodes) {
+            testbed.admitProcess(node, -getUsedBytes(node));
+        }
+        for (NodeSpec node : testbed.nodes) {
+            Polling.waitUntil(
+                    "node " + node.index() + " has lowered its pool limit",
+                    Duration.ofMinutes(1),
+                    () -> testbed.getMemory(node).isEmpty()
+                            || getNode(node).getMetric("POOL_LIMIT_BYTES") <= node.getAvailableBytes());
+        }
+    }
+
+    /**
+     * Returns the memory that other processes would use on the worker. The cgroup includes it while the node starts,
+     * since the node derives buffer sizes from the total.
+     */
+    private static long getUsedBytes(NodeSpec node) {
+        return Math.max(0, HEADROOMS_PER_WORKER * node.headroomBytes() - node.getAvailableBytes());
     }
 
     public static void copyLogs(Testbed testbed, Path destination) throws IOException {
@@ -100,8 +121,15 @@ public final class SpongepoolDeployment implements Deployment {
     }
 
     @Override
-    public List<Path> listMemoryDirectories() {
-        return cluster.getNodes().stream().map(LocalNode::getMemoryDirectory).toList();
+    public long measureFileMemoryBytes() throws IOException {
+        long bytes = 0;
+        for (NodeSpec node : testbed.nodes) {
+            WorkerMemory memory = testbed.getMemory(node).orElse(null);
+            bytes += memory == null
+                    ? Commands.measureAllocatedBytes(List.of(getNode(node).getMemoryDirectory()))
+                    : memory.readCacheBytes();
+        }
+        return bytes;
     }
 
     private static Map<String, String> createSettings(Testbed testbed, NodeSpec node) {

@@ -89,13 +89,10 @@ public final class Testbed {
         return emulatedDisks.values().stream().flatMap(List::stream).toList();
     }
 
-    /** Notes the limits that have lapsed, and removes the disks' delays, which would only slow the cleanup. */
-    public void endRun() throws IOException {
+    /** Adds the writeback delay to {@link #unenforcedLimits} if one of its processes has failed. */
+    public void checkWriteback() {
         if (!writebackProcesses.stream().allMatch(Process::isAlive)) {
             unenforcedLimits.add("writeback delay (needs Linux 6.5)");
-        }
-        for (EmulatedDisk disk : listEmulatedDisks()) {
-            disk.scaleServiceTime(0);
         }
     }
 

@@ -46,6 +46,11 @@ public final class WorkerMemory {
         return cgroup.getCommandPrefix();
     }
 
+    /** Returns the page cache, tmpfs included. */
+    public long readCacheBytes() throws IOException {
+        return cgroup.readStatistics().getOrDefault("total_cache", 0L);
+    }
+
     /** Replaces the admitted sizes with the processes' current anonymous memory plus {@code futureBytes}. */
     public synchronized void resetLimit(long futureBytes) throws IOException {
         Map<String, Long> statistics = cgroup.readStatistics();

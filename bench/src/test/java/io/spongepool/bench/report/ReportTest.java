@@ -42,6 +42,14 @@ class ReportTest {
     }
 
     @Test
+    void comparesMeanAndWorstTask() {
+        Report report = Report.create(List.of(createResult(Store.DISK, 2, 58), createResult(Store.SPONGEPOOL, 4, 6)));
+
+        assertThat(report.variants().get("default").meanSpeedup()).isEqualTo(6);
+        assertThat(report.worstTaskSpeedup()).isEqualTo(0.5);
+    }
+
+    @Test
     void reportsNoSpeedupWithoutComparison() {
         assertThat(Report.create(List.of(createResult(Store.SPONGEPOOL, 1))).speedup())
                 .isNull();
@@ -61,8 +69,20 @@ class ReportTest {
     }
 
     private static RunResult createResult(Store store, String error, int... spillSeconds) {
-        List<TaskResult> tasks = IntStream.of(spillSeconds)
-                .mapToObj(seconds -> new TaskResult("task", 1, 1, seconds, 0, 0, seconds, 0, 0, error, false, Map.of()))
+        List<TaskResult> tasks = IntStream.range(0, spillSeconds.length)
+                .mapToObj(index -> new TaskResult(
+                        "task-" + index,
+                        1 << 30,
+                        1,
+                        spillSeconds[index],
+                        0,
+                        0,
+                        spillSeconds[index],
+                        0,
+                        0,
+                        error,
+                        false,
+                        Map.of()))
                 .toList();
         return new RunResult(
                 "default", true, store, tasks, List.of(), Map.of(), Map.of(), List.of(), List.of(), List.of());

@@ -83,6 +83,39 @@ class ScenarioTest {
     }
 
     @Test
+    void generatesValidShapesThatDependOnlyOnTheirSeed() throws IOException {
+        List<Scenario> shapes = parseVariants("shapes", Map.of("shapes.count", "100"));
+
+        assertThat(shapes)
+                .hasSize(100)
+                .contains(parseVariants("shapes", Map.of("shapes.seed", "42", "shapes.count", "1"))
+                        .get(0));
+        assertThat(shapes.stream().map(Scenario::nodes).distinct()).hasSizeGreaterThan(90);
+    }
+
+    @Test
+    void selectsTaskGroupsAndAppliesSharedTaskKeys() throws IOException {
+        Scenario scenario = Scenario.parseAll(Scenario.loadVariants(
+                        "wide-merge", Map.of("tasks.runs-00500.size", "1m"), List.of("no-lenders"), List.of("*-00*")))
+                .get(0);
+
+        assertThat(scenario.tasks()).extracting(TaskSpec::sizeBytes).containsExactly(1000L << 20, 1L << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"single, 1024, 8192", "herd, 128, 1024", "fast-disk, 1024, 1024"})
+    void scalesRequestSizeAndReadAheadWithDisk(String name, long requestKibibytes, long readAheadKibibytes)
+            throws IOException {
+        DiskSpec disk = NodeSpec.selectGroup(
+                        parseVariants(name, Map.of()).get(0).nodes(), "owners")
+                .get(0)
+                .disk();
+
+        assertThat(disk.getRequestBytes()).isEqualTo(requestKibibytes << 10);
+        assertThat(disk.readAheadBytes()).isEqualTo(readAheadKibibytes << 10);
+    }
+
+    @Test
     void rejectsRepeatedKey(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("repeated.properties"), "nodes.disks = 2\nnodes.disks = 4");
 
@@ -99,6 +132,9 @@ class ScenarioTest {
         "tasks.reducer.kill-fraction, NaN, from 0 to 1",
         "nodes.lenders.count, 0, nodes.lenders.count",
         "fault.first.action, reboot, partition",
+        "nodes.headroom, 0, must add up to at least",
+        "nodes.seek-time, 8, nodes.seek-time",
+        "tasks.threads, 0, tasks.threads",
         "stores, tape, ram-disk",
         "nodes.disks, two, expected an integer from 1 to 64",
         "nodes.disk-rate, fast, key nodes.disk-rate",

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.bench.scenario.Scenario;
 import io.spongepool.bench.scenario.ScenarioProperties;
+import io.spongepool.bench.scenario.TaskSpec;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +81,19 @@ class WorkloadTest {
 
         assertThat(result.error()).isEmpty();
         assertThat(result.mismatches()).isEqualTo(expectedMismatches);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RANDOM, 1, 1.01", "TEXT, 0.45, 0.55"})
+    void compressesContentToItsRatio(TaskSpec.Content content, double minRatio, double maxRatio) throws IOException {
+        byte[] pool = new TaskData(new SplittableRandom(), content).pool;
+
+        try (OutputStream output = new Lz4Store(new LocalFileStore(List.of(directory.toString()), "task")).create(0)) {
+            output.write(pool);
+        }
+
+        assertThat((double) Files.size(directory.resolve("task-0")) / pool.length)
+                .isBetween(minRatio, maxRatio);
     }
 
     /** Runs a task of four runs, and applies {@code corruption} to the first between the writes and the reads. */
