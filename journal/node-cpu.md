@@ -15,7 +15,7 @@ benchmark gained a warm-up that repeats a small spill. Lenders still compile for
 | The same: `peak` | 46.7 | 32.5 | Spill time 40.0 s to 38.6 s |
 | `SO_RCVLOWAT` during a payload, 128 KiB copies inline, shared hedge timers: `fault` (slow; pause); `peak` | 47.8; 41.8; 32.3 | 42.1; 40.6; 32.5 | Reverted (the change is 0e9ee61) |
 
-Each figure is one run; docs/performance.md has three for the overall gain, which is smaller. The last row was a wrong
+Each figure is one run; first-testbed-results.md has three for the overall gain, which is smaller. The last row was a wrong
 guess: thread wake-ups looked expensive on this VM, but a later profile put all system calls of the peer threads near
 10%, and was flat elsewhere. Page zeroing was the only symbol above 5% (16%).
 
