@@ -97,7 +97,9 @@ Spongepool's disks were busy for 57 s on average on the owners of
 What the counters show: the release seeks once for every 290 KiB and local files once for every 1.2 MiB, so at the peak
 it moves 20% fewer bytes in about the same disk time. It holds 3.8 to 4.5 GiB in memory whether 8 or 12 GB are idle.
 
-RECLAIM
+In `reclaim-small`, one lender had its memory back in 39.2 s, after a start of 0.11 s, and its own task was slowed by 7%.
+The first runs in which all lenders reclaim were stopped after 450 and 800 s without a result. The tasks' last, untimed
+verification reads everything from disks of 3.75 MiB/s, so the disks now lose their delay for that pass.
 
 `wide-merge` from remote memory took 2.1, 3.7, 9.0 and 15.2 s for 100, 500, 1,000 and 2,000 runs, and fetched each byte
 1.02 to 1.09 times. In `small` from a new JVM, one file of 4 KiB, 1 MiB and 16 MiB took 97, 102 and 179 ms, against 20,
