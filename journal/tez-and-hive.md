@@ -36,6 +36,7 @@ for stock.
 | Local fetches open other tasks' final outputs | None: they are ordinary files | |
 | Tez renames fetched files through the checksummed file system | It probes `.crc` files and directories first | The wrapper is a `LocalFileSystem` over the same table |
 | Hive creates an empty file with `java.io`, writes it through Hadoop, and with `hive.optimize.skewjoin` copies it through the target's file system | The later job would have read an empty file and lost the key's rows, without an error | The empty file is deleted, so a bypass fails; the copy has a hook |
+| A row container opens a reader for every split and pass, and drops it without closing it | Each would keep a share of the session's buffers | Opening a file closes its previous stream |
 | Hive deletes a container's directory with `java.io` | Files would stay in the pool until the attempt ends | A hook on that call |
 | Vectorized windows, the default, use neither `RowContainer` nor Hadoop's file system | Their spills would have stayed on disk | Three hooks in `VectorRowBytesContainer`. It reads a file that is still open for writing, so a file is a list of sealed segments |
 | Hive reports any `Error` as fatal for the DAG | The Hadoop plugins throw `IOError` so that a fetcher does not blame a producer; here that would end the query | A failed write calls `reportFailure(NON_FATAL)` and throws `IOException` |
@@ -47,3 +48,34 @@ back to local disk without any checksum.
 A wrong guess: that a full outer join makes Hive on Tez buffer the skewed side. It streams the larger table whatever the
 join's type, so the first test spilled 0 bytes. Only the smaller table's keys spill. The tests and the scenario raise
 `hive.join.emit.interval` to get that effect with one large table.
+
+Tez writes even a tiny input to a file before its final merge, so nearly every consumer opens a session. TPC-H's first
+query spilled 1,966 bytes and was blocked for 72 ms, in new JVMs on a loaded machine. No size threshold was added.
+
+Hive 4.2 counts as unknown: its metastore server could not be resolved, so it has never run with the agent.
+
+## Measurements
+
+All ran on a 32-core VM that other builds and benchmarks shared, and the stores ran one after another under different
+loads. Seconds for the whole command, with the DAG's or query's own time in parentheses:
+
+| Scenario | Load average | Stock | Spongepool | RAM disk | Blocked, all tasks | Placed on the owner's disk |
+|---|---|---|---|---|---|---|
+| `tez`, before pool memory became page cache | About 50 | 91 (75) | 62 (48) | 52 (38) | 30 | 0.5 GiB |
+| `tez` | 100 to 500 | 109 (90) | 107 (79) | 110 (69) | 62 | 1.1 GiB |
+| `tez` | 470 to 500 | 99 (75) | 112 (76) | 81 (54) | 85 | 1.5 GiB |
+| `tez` | 470 to 770 | 98 (77) | 132 (105) | 75 (50) | 122 | 1.6 GiB |
+| `hive`, both queries in one job | About 50 | 145 (60, 55) | 161 (71, 52) | 124 (52, 40) | 21, 17 | 0.1 GiB |
+| `hive` `join`, Spongepool only | 70 to 140 | | 127 (82) | | 30 | 0.2 GiB |
+| `hive` `join` | 100 to 520 | 135 (87) | 188 (123) | 107 (55) | 34 | 0.4 GiB |
+| `hive` `window` | 160 to 520 | 150 (80) | 152 (89) | 86 (51) | 38 | 0.3 GiB |
+
+The goal of 10% over a RAM disk is missed: by 19% for Tez and 30% for Hive in the least loaded runs. In the Hive run the
+blocked time equals the gap, so the cost is waiting for the node and not the agent's own work. Of 21 stack samples of the
+Hive join, 11 were blocked: 8 in reads of the final merge, which takes 64 KiB at a time from about 25 files, and 3 in
+the fetcher's writes. How much of that remains on idle cores is unknown.
+
+The scenarios favor stock in one respect. `job.memory` covers the JVMs of the producers (3.1 GB of anonymous memory at
+the peak), but only 1.6 GB remain while the skewed task runs, and the difference is page cache. Stock Tez read back from disk only
+0.7 to 1.3 of its 3.1 GiB. With both Hive queries in one job the first had another 1.6 GB, and stock read back 0.2 of
+6 GiB; that is why each variant now has one query. The `busy-disk` variants have not been timed.
