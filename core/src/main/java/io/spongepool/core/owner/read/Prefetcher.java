@@ -128,7 +128,7 @@ final class Prefetcher {
         long start = Math.max(offset, cursor.prefetchOffset);
         long transferBytes = getAlignedTransferBytes(shareBytes);
         if (transferBytes > 0) {
-            start = prefetchRange(cursor.file, start, offset + depthBytes, shareEnd, transferBytes);
+            start = prefetchRange(cursor, cursor.file, start, offset + depthBytes, shareEnd, transferBytes);
         }
         long requestBytes = cursor.getRequestBytes();
         if (start < offset + requestBytes) {
@@ -137,13 +137,13 @@ final class Prefetcher {
             long requestCount = Math.min(shareEnd - offset, depthBytes) / requestBytes;
             long end = offset + Math.max(1, requestCount) * requestBytes;
             if (end - start <= getUnreservedBytes()) {
-                start = prefetchRange(cursor.file, start, end, end, 0);
+                start = prefetchRange(cursor, cursor.file, start, end, end, 0);
             } else if (requestCount > 0) {
                 shareRefused = true;
                 end = offset
                         + Math.max(1, Math.min(requestCount, getReserveBytes() / cursors.getOpenCount() / requestBytes))
                                 * requestBytes;
-                start = prefetchRange(cursor.file, start, end, end, 0);
+                start = prefetchRange(cursor, cursor.file, start, end, end, 0);
             }
         }
         cursor.prefetchOffset = start;
@@ -162,7 +162,7 @@ final class Prefetcher {
             }
             files.remove(file);
             long startFreeBytes = cache.getFreeBytes();
-            prefetchRange(file, 0, length, length, 0);
+            prefetchRange(opened, file, 0, length, length, 0);
             cursors.addUnopenedFile(file, startFreeBytes - cache.getFreeBytes(), context.getRunningNanos());
         }
     }
@@ -172,7 +172,7 @@ final class Prefetcher {
      * returns the offset reached. They are aligned to {@code transferBytes} in their chunk; if that is 0, they are cut at
      * {@code end}.
      */
-    private long prefetchRange(OwnedFile file, long start, long end, long maxEnd, long transferBytes) {
+    private long prefetchRange(Cursor reader, OwnedFile file, long start, long end, long maxEnd, long transferBytes) {
         long position = start;
         while (position < Math.min(file.getLength(), Math.min(end, maxEnd))) {
             Chunk chunk = file.findChunk(position);
@@ -182,7 +182,8 @@ final class Prefetcher {
             } else if (chunk.getLocation() instanceof Location.Staged) {
                 // It may leave this node before it is read, so the next read looks again.
                 break;
-            } else if (chunk.isInLocalMemory()) {
+            } else if (chunk.isInLocalMemory() && reader.getRequestBytes() >= MIN_ALIGNED_TRANSFER_BYTES) {
+// Only short requests gain from sharing a read of the page cache.
                 position = chunk.getEndOffset();
             } else {
                 ChunkRange range = cache.clipRange(
