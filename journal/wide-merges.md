@@ -26,6 +26,20 @@ long as one, and fetch 1.02 times their bytes. Behind a large task on disks, a s
 came first filled the cache, and the others missed on every read. That version also took the unread files for the width,
 which is wrong on a second pass. The two were fixed together.
 
+## Local memory
+
+Chunks in the owner's page cache were read request by request, each with a thread hop, an `open` and a `pread`, and every
+file of a chunk or more had a segment file of its own. 1,024 runs of 1 MiB with half the client's memory, three turns at a
+load average of 300 to 600; each row adds to the one before.
+
+| Change | Owner core-s to write | To merge |
+|---|---|---|
+| None | 5.3, 2.9, 2.4 | 7.1, 4.6, 4.4 |
+| Prefetch for requests under 32 KiB | 5.1, 3.2, 2.4 | 4.4, 3.6, 3.0 |
+| A file's first two chunks share a segment with other files | 3.5, 2.3, 1.9 | 4.0, 2.7, 2.6 |
+
+With requests of 16 KiB and a share of 48 KiB, prefetch gained nothing (3.7 and 2.6 against 4.1 and 2.9).
+
 ## The cost of a message
 
 With each byte fetched once, 10,000 runs are 130,000 gets of 8 KiB and 250,000 reads, and CPU is the limit. Real nodes, 500

@@ -183,7 +183,7 @@ final class Prefetcher {
                 // It may leave this node before it is read, so the next read looks again.
                 break;
             } else if (chunk.isInLocalMemory() && reader.getRequestBytes() >= MIN_ALIGNED_TRANSFER_BYTES) {
-// Only short requests gain from sharing a read of the page cache.
+                // Only short requests gain from sharing a read of the page cache.
                 position = chunk.getEndOffset();
             } else {
                 ChunkRange range = cache.clipRange(

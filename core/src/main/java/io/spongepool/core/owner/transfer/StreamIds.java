@@ -11,6 +11,7 @@ import io.spongepool.core.owner.session.Session;
  */
 final class StreamIds {
     private static final long SHARED_STREAM_ID = 0;
+    private static final long MAX_SHARED_CHUNKS = 2;
     private static final long MIN_REMOTE_STREAM_CHUNKS = 64;
 
     private StreamIds() {}
@@ -18,7 +19,9 @@ final class StreamIds {
     /** Chunks with a clean copy are kept apart, so that reading ahead in the others does not read them too. */
     static long getLocalStreamId(Chunk chunk, boolean hasCleanCopy, CoreSettings settings) {
         OwnedFile file = chunk.getFile();
-        long streamId = file.isSealed() && file.getLength() < settings.getChunkBytes()
+        // The short chunks of many open files would interleave, and each cost a seek.
+        long streamId = chunk.getOffset() < MAX_SHARED_CHUNKS * settings.getChunkBytes()
+                        && (file.isSealed() || chunk.getLength() == settings.getChunkBytes())
                 ? SHARED_STREAM_ID
                 : ((file.getSession().getNumber() + 1) << Integer.SIZE) + file.getId();
         return hasCleanCopy ? ~streamId : streamId;
