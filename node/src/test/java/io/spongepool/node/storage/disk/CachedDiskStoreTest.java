@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.netty.buffer.CompositeByteBuf;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.DiskStore;
+import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.node.os.TestMount;
 import io.spongepool.node.os.TmpfsDirectoryFactory;
 import io.spongepool.node.storage.StoreDriver;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,6 +71,37 @@ class CachedDiskStoreTest {
 
         assertThat(store.getAvailableBytes()).isEqualTo(256 * MIB);
         await().atMost(TIMEOUT).until(() -> listSegments(root).isEmpty());
+    }
+
+    /** The component counts are those of a chunk from the network, and of more than one system call accepts. */
+    @Test
+    void writesCompositeBuffersAndReadsManyCachedRangesAtOnce() throws IOException {
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        byte[] content = StoreDriver.createBytes(MIB, 1);
+        List<Long> addresses = new ArrayList<>();
+        for (int componentCount : new int[] {4, 2048}) {
+            CompositeByteBuf buffer = driver.allocator.compositeDirectBuffer(componentCount);
+            int length = MIB / componentCount;
+            for (int offset = 0; offset < MIB; offset += length) {
+                buffer.addComponent(true, driver.allocator.directBuffer(length).writeBytes(content, offset, length));
+            }
+            addresses.add(
+                    driver.<Long>startCall(callback -> store.write(new BufferPayload(buffer), componentCount, callback))
+                            .join());
+        }
+
+        List<CompletableFuture<Payload>> reads = CompletableFuture.supplyAsync(
+                        () -> IntStream.range(0, 256)
+                                .mapToObj(index -> driver.<Payload>startCall(callback ->
+                                        store.readCached(addresses.get(index % 2), index * 4 * KIB, 4 * KIB, callback)))
+                                .toList(),
+                        driver.core)
+                .join();
+
+        for (int index = 0; index < reads.size(); index++) {
+            assertThat(StoreDriver.consumePayload(reads.get(index).join()))
+                    .isEqualTo(Arrays.copyOfRange(content, index * 4 * KIB, (index + 1) * 4 * KIB));
+        }
     }
 
     @Test
