@@ -130,3 +130,83 @@ Spark 3.3.4 passes the agent's check and gave the stock results, so the mismatch
 - **The node counted 0.097% more bytes than Spark.** That looked like an unreported spill, and was the client's checksums.
 - **The first plans matched neither engine**: Pig reads in inner classes, and `BytesToBytesMap` logs a file's absolute
   path. Both times the check disabled the agent and named the difference, and the jobs ran on local disk.
+
+## The runs behind the engine pages
+
+The pages give medians and ranges. These are the single runs and their circumstances.
+
+### Hadoop
+
+
+`sudo bin/spongepool bench hadoop` runs a 4 GiB join on Hadoop's local runner. One reducer with a 512 MiB heap gets two thirds
+of it. The worker has a 150 MiB/s disk, a 10 Gbit/s link and 12 lenders, map output is on tmpfs, and stock Hadoop gets a
+merge factor of 100. The times are for the whole job, JVM start and map phase included.
+
+Another job reads the disk with one reader in `busy-disk`, and with seven in `contended-disk`, as if a scan occupied
+the worker's other task slots. The disk has no seek time, and reads do not delay its writes, which favors the stock engine.
+
+Each row has three invocations, whose figures have the same position in each cell. Each had 8 or 10 cores of a 32-core
+AMD EPYC VM, while other engine benchmarks used the rest. The VM's memory had been touched beforehand. Where that is slow,
+both Spongepool and the RAM disk take longer. The engine tables describe commit 2868d96.
+
+| Variant | Stock, s | Spongepool, s | Stock on a RAM disk, s | Cut in run time, % |
+|---|---|---|---|---|
+| `idle-disk` | 51.8, 52.2, 51.2 | 19.5, 21.2, 21.2 | 23.8, 26.6, 23.0 | 62, 59, 59 |
+| `busy-disk` | 71.5, 65.9, 69.7 | 27.5, 20.6, 22.2 | 28.0, 24.5, 21.9 | 62, 69, 68 |
+| `contended-disk` | 163.0, 167.7, 181.2 | 19.7, 25.7, 22.4 | 22.3, 21.5, 24.1 | 88, 85, 88 |
+
+In `idle-disk`, the job is blocked in Spongepool for about 0.6 s; the rest is Hadoop's own work. The single reader loses 30
+to 37% of its rate to stock Hadoop, and at most 3% with Spongepool.
+
+A task that does not spill opens no session. The plugins changed the 2.5 s of `hadoop-small`, a 64 MiB job that never
+spills, by +0.7% ± 0.7%. That is the mean and 95% interval of 573 pairs of runs on idle 8-core VMs. Both sides
+alternated on one running cluster, with `SPONGEPOOL_SOCKET` empty for the stock side. On separate testbeds, as the
+scenario runs by default, only one side shares the machine with nodes, which can enlarge the difference.
+
+### Spark
+
+
+In a checkout, `sudo bin/spongepool bench spark` downloads Spark and times a sort of 8 GiB with a 1 GiB heap, 90% of it in
+one task. The times include Spark's start-up. The machines, the other job on the disk and the method are those of the
+[Hadoop benchmark](#hadoop).
+
+In the first three variants, rows grow to 1 KiB after the shuffle, so almost all disk traffic is spills. That is the
+best case. In `wide-shuffle`, all 8 GiB also pass through the shuffle.
+
+| Variant | Stock, s | Spongepool, s | Stock on a RAM disk, s | Cut in run time, % |
+|---|---|---|---|---|
+| `idle-disk` | 101.7, 103.2, 103.6 | 31.5, 40.6, 31.6 | 32.3, 36.2, 31.2 | 69, 61, 69 |
+| `busy-disk` | 111.7, 106.3, 105.4 | 43.5, 37.0, 33.5 | 42.6, 37.5, 35.1 | 61, 65, 68 |
+| `contended-disk` | 130.9, 131.1, 133.5 | 32.8, 32.2, 34.1 | 33.0, 32.7, 31.8 | 75, 75, 74 |
+| `wide-shuffle` | 242.5, 234.8, 231.2 | 143.0, 147.3, 147.5 | 42.9, 43.9, 42.1 | 41, 37, 36 |
+
+Contention slows stock Spark little, but the other job loses 35 to 52% of its rate. With Spongepool it loses at most 7%.
+
+`wide-shuffle` is far from the RAM disk because the final shuffle output stays on the local disk, where writing and
+reading it takes at least 105 s.
+
+Spills that fit in the page cache are faster without the agent. A cartesian product that rereads such a spill, and a
+shuffle whose partition files fit there, took 12 to 57% longer on commit e2a8b01
+([runs](spark-promise-check.md)).
+
+The job of the variant `no-spill` takes 9.6 s. The agent changed that by +1.1% ± 1.1% in 279 pairs of runs. Its check for
+ignored failures costs about 1.3 ns for each row that a task outputs.
+
+### Pig
+
+
+In a checkout, `sudo bin/spongepool bench pig` downloads Pig and times a job that groups 2 GiB with a 512 MiB heap, 90% of
+it in one group, with a nested ORDER and DISTINCT. Only bags use the limited disk, so the gain excludes that of the Hadoop
+plugins. The machines, the other job on the disk and the method are those of the
+[Hadoop benchmark](#hadoop).
+
+| Variant | Stock, s | Spongepool, s | Stock on a RAM disk, s | Cut in run time, % |
+|---|---|---|---|---|
+| `idle-disk` | 87.3, 94.1, 87.1 | 36.1, 43.9, 35.5 | 36.5, 39.8, 37.4 | 59, 53, 59 |
+| `busy-disk` | 201.0, 163.4, 179.1 | 45.3, 36.7, 43.7 | 37.6, 46.9, 42.3 | 77, 78, 76 |
+| `contended-disk` | 790.2, 769.2, 749.7 | 49.1, 50.6, 50.4 | 52.9, 53.7, 55.1 | 94, 93, 93 |
+
+The three invocations of `contended-disk` ran at the same time, on a VM whose memory had not been touched. In `idle-disk`,
+the job is blocked in Spongepool for about 2.7 s.
+
+The job of the variant `no-spill` takes 4.7 s. The agent changed that by -0.7% ± 1.5% in 146 pairs of runs.

@@ -65,6 +65,10 @@ class HadoopCompatibilityTest {
                 directory,
                 "org.apache.hadoop:hadoop-common:" + hadoopVersion,
                 "org.apache.hadoop:hadoop-minicluster:" + hadoopVersion));
+        if (hadoopVersion.equals("3.5.0")) {
+            // Maven chooses a version that is too old for this release's jackson-databind.
+            jars.addAll(0, MavenArtifacts.resolveJars(directory, "com.fasterxml.jackson.core:jackson-core:2.18.6"));
+        }
         // Not every release publishes its examples.
         jars.add(ClassUtil.findContainingJar(WordCount.class));
         Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 16_000, 12_000, 1500, 1500, 1500);

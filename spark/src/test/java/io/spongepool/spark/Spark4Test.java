@@ -81,7 +81,11 @@ class Spark4Test extends AbstractSparkTest {
             assertThat(job.findLogLines("Spongepool is")).isEmpty();
             long storedBytes = verifyStoredBytes(job);
             assertThat(storedBytes).isGreaterThan(100L << 20);
-            System.out.println("Spongepool took " + storedBytes + " bytes; stock wrote " + stock.readValues("wchar: "));
+            System.out.println("Spongepool took " + storedBytes + " bytes; stock wrote " + stock.readValues("wchar: ")
+                    + ", with shuffle output of "
+                    + stock.readValues("shuffleBytes ").stream()
+                            .mapToLong(Long::parseLong)
+                            .sum());
             assertClusterIsEmpty();
         }
     }

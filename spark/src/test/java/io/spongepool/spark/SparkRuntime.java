@@ -32,7 +32,18 @@ record SparkRuntime(List<String> jars, int javaVersion, String jobClassPath) {
         for (String jar : jars) {
             Files.createSymbolicLink(jarDirectory.resolve(Path.of(jar).getFileName()), Path.of(jar));
         }
-        String commonOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Djava.io.tmpdir=" + home;
+        // Spark 3.3 logs nothing without a configuration file.
+        Path logConfiguration = Files.writeString(home.resolve("log4j2.properties"), """
+                rootLogger.level = info
+                rootLogger.appenderRef.console.ref = console
+                appender.console.type = Console
+                appender.console.name = console
+                appender.console.target = SYSTEM_ERR
+                appender.console.layout.type = PatternLayout
+                appender.console.layout.pattern = %d %p %c{1}: %m%n%ex
+                """);
+        String commonOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Djava.io.tmpdir=" + home
+                + " -Dlog4j2.configurationFile=" + logConfiguration;
         List<String> arguments = new ArrayList<>(List.of(
                 (commonOptions + " -Xmx1g " + (javaVersion < 17 ? "" : JavaModuleOptions.defaultModuleOptions()))
                         .trim()

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.apache.spark.api.java.function.FlatMapFunction;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerStageCompleted;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
@@ -28,6 +30,16 @@ final class TpchJob {
     /** Arguments: {@code DATA_DIRECTORY [SCALE_FACTOR]}. With a scale factor, it only generates the tables. */
     public static void main(String[] arguments) throws IOException {
         try (SparkSession spark = SparkSession.builder().appName("TPC-H").getOrCreate()) {
+            spark.sparkContext().addSparkListener(new SparkListener() {
+                @Override
+                public void onStageCompleted(SparkListenerStageCompleted event) {
+                    System.out.println("shuffleBytes "
+                            + event.stageInfo()
+                                    .taskMetrics()
+                                    .shuffleWriteMetrics()
+                                    .bytesWritten());
+                }
+            });
             for (TpchTable<?> table : TpchTable.getTables()) {
                 String path = arguments[0] + "/" + table.getTableName();
                 if (arguments.length > 1) {
