@@ -5,6 +5,7 @@ import static io.spongepool.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchException;
+import static org.awaitility.Awaitility.await;
 
 import io.spongepool.client.CapacityExceededException;
 import io.spongepool.client.SpillSession;
@@ -19,6 +20,7 @@ import java.io.InputStream;
 import java.net.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -76,9 +78,11 @@ final class AdminCommandsTest {
     @Test
     void statusShowsTheClusterAndTheSession() throws Exception {
         Path socket = cluster.getNode(0).getSocket();
-        assertThat(readOutput("status", "--socket", socket))
-                .contains("5 nodes on 5 machines, 1 session", "remote memory", "</b>\\u001b[2J")
-                .doesNotContain("\033");
+        // The trackers may still list the sessions of the previous test.
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(readOutput("status", "--socket", socket))
+                        .contains("5 nodes on 5 machines, 1 session", "remote memory", "</b>\\u001b[2J")
+                        .doesNotContain("\033"));
         StatusReport report = StatusReport.fromJson(readOutput("status", "--json", "--socket", socket));
         // Stored bytes include the block checksums.
         assertThat(report.cluster().storedBytes().getTotal() >> 20).isEqualTo(FILE_MEBIBYTES);

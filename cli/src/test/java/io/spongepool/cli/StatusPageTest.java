@@ -109,7 +109,10 @@ final class StatusPageTest {
         browser.waitForText("#problems", "Data lost", "task attempt_1_r_000001_0 was still unreadable");
 
         // No running tracker has heard from the lender, so its name comes from their files.
-        cluster.getNode(0).restart();
+        cluster.getNode(0).kill();
+        assertThat(readOutput("status", "--socket", cluster.getNode(3).getSocket()))
+                .contains("No tracker answers; the seeds are " + getAddress(0));
+        cluster.getNode(0).start();
         cluster.getNode(2).start();
         browser.waitForText(
                 "#problems", text -> assertThat(text).contains(lender).doesNotContain(getAddress(2) + " No report"));

@@ -1,11 +1,12 @@
 package io.spongepool.node.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.Callback;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -44,11 +45,11 @@ public final class StatusCollector implements StatusSource {
 
     @Override
     public CompletableFuture<StatusReport> fetchReport() {
+        CompletableFuture<NodeSnapshot> snapshot = fetchSnapshot();
         return callCore(admin.getCluster()::fetchView)
-                .thenApply(Optional::of)
-                .exceptionally(error -> Optional.empty())
-                .thenCombineAsync(
-                        fetchSnapshot(), (view, snapshot) -> StatusReport.from(snapshot, view.orElse(null)), formatter);
+                .thenCombineAsync(snapshot, (view, own) -> StatusReport.from(own, view), formatter)
+                .exceptionallyCompose(error -> snapshot.thenApply(own -> StatusReport.fromTrackerFailure(
+                        own, String.valueOf(requireNonNull(error.getCause()).getMessage()))));
     }
 
     /** Runs {@code request} on the core executor. A failure becomes an {@link IOException} with its message. */

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,6 +217,20 @@ public record StatusReport(
                         .map(session -> SessionRow.from(self.node().address(), session))
                         .toList(),
                 view == null ? null : Cluster.from(members, downMembers));
+    }
+
+    /** Returns the report of this node alone, with {@code message} as its first problem. */
+    static StatusReport fromTrackerFailure(NodeSnapshot snapshot, String message) {
+        StatusReport own = from(snapshot, null);
+        ProblemRow failure = new ProblemRow(own.node.address(), true, "No tracker", message);
+        return new StatusReport(
+                FORMAT_VERSION,
+                own.node,
+                own.warnings,
+                Stream.concat(Stream.of(failure), own.problems.stream()).toList(),
+                own.metrics,
+                own.sessions,
+                null);
     }
 
     private static List<ProblemRow> listProblems(List<NodeSummary> members, List<SilentMember> downMembers) {
