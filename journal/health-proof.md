@@ -60,6 +60,8 @@ all its data. One run:
 | Three holders, while the owner runs 0.1.0 | 24.2, 24.4 and 24.2 s |
 | The owner, last | 1.8 s |
 
+With the seed upgraded last, the first four steps took 40 to 42 s each and the last 5.2 s, on a busier machine.
+
 On an idle cluster of five, the command took 1.9 to 2.1 s, against 3.7 to 4.6 s for 0.1.0 (three runs each).
 
 `HealthCheckTest` has 9 scenarios and 150 seeds with partitions and nodes that ignore the request. After a pass it kills
@@ -72,4 +74,4 @@ another holder and reads the file. Removing one rule at a time fails these many 
 | Observing nodes that cannot be asked | 30 |
 | A new tracker's wait | 5 |
 | Silent members that had sessions | 3 |
-| Unverified chunks | 0; 0 until the test's disk was made slow enough for the scrub to outlast the check |
+| Unverified chunks | 1. It was 0 until the test dropped the chunks from the page cache and slowed the disk, so that the scrub outlasts the check |

@@ -42,7 +42,9 @@ class HealthCheckTest {
     @Test
     void waitsUntilRestartedHolderHasVerifiedItsChunks() {
         cluster.writeFile();
+        cluster.queue.runFor(60 * SECOND);
         cluster.killNode(holder);
+        holder.disk.dropCleanSlots(1);
         holder.disk.corruptSlots(1);
         holder.disk.device.bytesPerSecond = 2L * StatusFixture.CHUNK_BYTES;
         cluster.startNode(holder);
