@@ -1,5 +1,8 @@
 # The hop between a client and its node
 
+The first part is about protocols 1 and 2. [Protocol 3](#protocol-3-java-8-and-a-shorter-start) replaces their transport,
+threads and buffers; [client-memory.md](client-memory.md) has its budgets.
+
 Every spilled byte crosses this hop twice. The goals were 4 GiB/s for one stream, 0.4 core-seconds per GiB written and
 read back, the page cache's speed from 16 MiB up, under 1 ms extra for a file of up to 1 MiB, and a cold open under 100 ms.
 
@@ -75,3 +78,105 @@ A test found a 32 MiB read area still mapped after its session had closed. Clear
 `FileChannel.map` was not enough: an interrupt during the call makes it throw after the file is mapped, and nothing can
 unmap it then. Under constant interrupts, 561 of 5,000 calls failed and 244 mappings leaked. With the call on a
 short-lived thread of its own, none did. The read area is also freed when mapping the append area fails.
+
+## Protocol 3: Java 8 and a shorter start
+
+**Problem.** Java 8 and 11 have no Unix sockets, on which the task's identity depended. A new JVM also spent 57 ms opening
+its session, and one lock covered all copies of a session.
+
+Method: `ClientBenchmark` on a 32-core VM that seven other builds shared. **The load average was 35 to 1,200**, and is given
+with each table. Variants alternate, and each figure is the median of the later half of one JVM's passes. Differences under
+30% mean little, and every figure should be measured again on a quiet machine.
+
+### Roofline
+
+A bare prototype, one thread, best of five passes, load 8. Seconds for each GiB:
+
+| Stage | Java 8 | 11 | 17 |
+|---|---|---|---|
+| Heap to a mapped 4 MiB window | 0.034 | 0.033 | 0.026 |
+| CRC32 of 4,092-byte blocks (CRC32C) | 0.123 | 0.029 (0.054) | 0.033 (0.034) |
+| Window to staging: `pread`; mapped | 0.15; 0.11 | 0.18; 0.10 | 0.14; 0.09 |
+| Heap straight to staging | 0.095 | 0.12 | 0.17 |
+| Store to window: mapped; `pwrite`; `pwrite` of 4 KiB | 0.13; 0.30; 0.47 | 0.11; 0.28; 0.49 | 0.08; 0.23; 0.48 |
+| Through a pipe of 64 KiB | 0.89 | 3.8 | 0.74 |
+
+So the hop's floor is about 0.35 core-seconds per GiB written and read. A round trip over pipes took 10 to 87 µs.
+
+- Writing straight into the staging slot would save at most 0.07: the task's copy then takes the cache misses that `pread`
+  takes now. It would let a client truncate or alter acknowledged bytes. Not built.
+- One kind of segment, which the node fills with `pwrite`, is simpler but costs 0.15 to 0.4 more. So there are two kinds.
+- Pipes are too slow for bulk data, so shared memory starts after 1 MiB, not 16, and grows by 1 MiB at a time.
+
+### The transport
+
+| Option | Why not |
+|---|---|
+| junixsocket, Netty or JNA | Each extracts a library, which a noexec directory refuses, and must be shaded with its JNI names. Not timed |
+| The attach API's native socket calls | Private, different in each version, and absent from a JRE. Not built |
+| Loopback TCP, with a file as proof | Fails where the task and the node have different network namespaces. Not built |
+| The socket from Java 16, and pipes before | Its first use takes 49 to 63 ms (`SecureRandom` alone 35 to 44), against 8 to 10 ms for pipes. Most tests would not cover the pipes |
+| **Named pipes on every version** | Chosen. The socket remains for old nodes and read-only mounts |
+
+A POSIX lock is the only way that pure Java has to make the kernel name its process to another one. inotify would have
+saved the listen pipe, but a user has only 128 instances. First opens, alternating, load 40: 31 and 32 ms against 193 and
+232 ms; load 500: 50 to 96 ms against 110 to 220 ms. What remains is the loading of about 25 classes from the jar.
+
+Java cannot select on a pipe, and an interrupt closes a blocking channel, so a session has two threads. They cost about 0.1
+core-seconds per GiB, and 30 µs for each synchronous round trip (60 against 30 µs on the same node, load 700). This is the
+price of Java 8: **one stream from local memory is no faster than before, and takes more of the client's CPU.**
+
+### Each change by itself
+
+1 GiB in 64 KiB calls, one node with its chunks on tmpfs, milliseconds to write; to read; the client's core-seconds per GiB.
+Medians of three or four JVMs, each compared with the row above it in the same group:
+
+| Variant | Load | Result | Outcome |
+|---|---|---|---|
+| Protocol 2 | 73 | 346; 269; 0.36 | |
+| Protocol 3, 8 MiB of read-ahead | | 427; 402; 0.65 | |
+| Replies accumulate for 1 ms while no caller waits | | 426; 367; 0.59 | Kept |
+| Reads of 1 MiB, not 512 KiB | | 445; 424; 0.81 | Dropped |
+| Protocol 3 again | 147 | 463; 439; 0.65 | |
+| 4 MiB of read-ahead | | 487; 397; 0.53 | Kept. With 2 MiB, reads took 50% longer (load 49) |
+| Protocol 3 again | 56 | 362; 399; 0.78 | |
+| CRC32C where Java has it | | 407; 429; 0.82 | Dropped |
+| Touch each cache line of the block, or of the next, before the CRC | | 398; 388; 0.81 and 502; 455; 0.91 | Dropped |
+| Copy the block, then checksum the copy | | 367; 403; 0.83 | Dropped |
+
+On a node with its chunks in the page cache (load 49; 360; 530; 0.80):
+
+| Variant | Result | Outcome |
+|---|---|---|
+| CRC of the written block, not of the caller's array | 342; 522; 0.86 | The array is kept, for a gain within the noise |
+| An append window of 4 MiB | 540; 513; 0.77 | 16 MiB kept |
+| Only the sending thread writes | 397; 493; 0.98 | Callers write short frames themselves |
+
+A wrong guess was that checksums were the cost. The profile charges them a third of the time, but that is the cache misses
+on lines that the node's core wrote, and it moves to whichever code touches them first.
+
+Java 8 against 17, write and read together: 78% of the speed from one node's tmpfs, where its slower CRC32 shows (load 73),
+and 95% on 8 nodes with most bytes in remote memory (2,278 against 2,157 ms, load 590). Java 11 had 91% and 103%. On those
+8 nodes the client took 0.8 to 1.0 core-seconds per GiB and the owner 3.2 to 4.2, so **the goal of 3 for the whole path is
+missed** under this load.
+
+### Small files
+
+`close()` hands a file of up to 1 MiB to the node without waiting and keeps its buffer, and files that are opened in order
+are read ahead. Milliseconds to write; read; delete, two JVMs each, load 560 to 650:
+
+| Variant | 10,000 files of 4 KiB | 1,000 of 300 KB |
+|---|---|---|
+| Local files in the page cache | 376; 119; 238 | 186; 104; 102 |
+| Protocol 2, on its own node | 431; 323; 86 | 427; 125; 3 |
+| Protocol 3 | 501; 381; 8 | 307; 318; 6 |
+| Without the read-ahead of next files | 611; 3,664; 8 | 318; 453; 3 |
+| With a close that waits | 924; 368; 8 | 653; 294; 3 |
+
+That is 1.2 and 1.6 times the local files' time, **a miss**; at load 740 it was 2.5 to 5 times. The node of protocol 3 here kept its chunks in
+the page cache and took 250 to 340 µs for a synchronous read with either client, against 30 µs from tmpfs. 4,096 open writers
+of 1,000-byte records took 3.3 to 4.5 s against 6.2 to 6.6 s for unbuffered local files (load 35), and 8.5 s against 5.2 s,
+with 16.5 s for protocol 2, at load 1,200.
+
+Not waiting for the end of larger files too would need reads that mix the node's prefix with the client's tail, and would
+hide refusals from callers. Not built.

@@ -124,7 +124,8 @@ class SpillFileTest extends SharedClusterTest {
 
     @Test
     void servesMoreStreamsThanBuffers() throws IOException {
-        int streamCount = 10_000;
+        // The client has 16,384 pages.
+        int streamCount = 18_000;
         List<SpillFile> files = new ArrayList<>();
         List<SpillOutputStream> outputs = new ArrayList<>();
         List<SpillInputStream> inputs = new ArrayList<>();

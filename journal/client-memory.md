@@ -1,0 +1,53 @@
+# Memory between clients and their node
+
+**Problem.** Each session could take 48 MiB in its JVM and as much in the node. 64 writers got a node of 1 GiB killed, and
+eight merging sessions raised a JVM from 36 to 360 MiB. Readers evicted each other in LRU order, so a merge of 5,000 runs
+fetched bytes three times. [client-transport.md](client-transport.md#protocol-3-java-8-and-a-shorter-start) has the method,
+and its warning about the load applies here.
+
+## The node
+
+One rule serves shared memory, appends and replies: a connection may take more while it holds less than is free. It needs
+no count of active connections, and always leaves room for one more.
+
+| Option | Outcome |
+|---|---|
+| Credits in the protocol | Released clients would ignore them. The node stops reading instead, which works for both |
+| Memory that the client creates | It would be charged to the task, but the node could not keep it from filling the tmpfs |
+| Keep version 2's shared memory within the budget | It is 16 MiB at once and is never returned by an idle session. Refused instead; those clients use the socket |
+| Drop an untaken reply and read it again later | A file can be deleted in the middle of a frame. The node disconnects the stalled client, which replays |
+
+64 tasks that write 48 MiB each to a node in a 1 GiB cgroup now finish, with no kill.
+
+A bug of the first version: replies share a buffer, and the node freed their windows only when the whole buffer was written.
+A client that had the first replies then seemed to exceed its window, and was disconnected again and again; a merge took 28 s
+where 3 s was normal.
+
+## The JVM
+
+One lock guards the bookkeeping of all sessions, and each stream has its own for copies. Memory comes in segments of 1 MiB
+that stay mapped while a buffer refers to them, so a lost connection needs no copy: its segments are only retired. A quarter
+of the limit is never shared, so that one session cannot pin what the others need. One connection for all sessions of a JVM
+would have shared segments too, but one session's back-pressure would then stop the others' reads.
+
+10,000 readers with two blocks each would need 80 MiB. So each keeps only its current block, and the rest of the memory goes
+to the readers in the order in which they began that block, which in a merge is about the order of need. Eviction picks a
+random stream, since LRU picks the one that is needed next.
+
+At first, read-ahead filled the memory before a merge had opened all its runs, and 3.5% of the bytes were fetched twice.
+Reserving a page for each unread file brought that under 2%, which `ClientMemoryTest` checks.
+
+1,000 MiB in 4,099-byte reads on 8 nodes, about three quarters of it in remote memory; seconds to read, two JVMs each, load 200
+to 470:
+
+| Variant | 100 runs | 1,000 | 10,000 |
+|---|---|---|---|
+| Protocol 2, with the released nodes | 1.1, 1.1 | 4.8, 3.7 | Not run |
+| Protocol 3 | 0.72, 0.76 | 2.0, 1.7 | 4.7, 4.6, 4.5, 4.5 |
+| Batches of 256 requests, not 64 | | | 4.3, 3.9 |
+| Each reply wakes the receiving thread | | | 4.3, 5.5 |
+| A limit of 256 MiB, with reads of 16 KiB | | | 3.2, 3.0 |
+
+**The goal of twice the time of 100 runs is missed**: it is 2.5 times at 1,000 runs and 6 times at 10,000. Each 4 KiB is one
+request, at 18 µs, and the profiles of both sides are flat. Even four times the memory does not reach the goal. Requests that
+carry many files' ranges, and a node that serves them without a callback chain for each, are untried.
