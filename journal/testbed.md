@@ -71,7 +71,7 @@ part; the rest would take 56 GB of ballast for each full-size worker.
 ## Release 0.1.0 on this testbed
 
 Commit 1869e75 under the benchmark of 5f21acb. Times are the slowest 1% and, in parentheses, the mean task. The two sides
-ran in separate invocations, except in `fast-disk` and `single-small`. No run had an error or a mismatch.
+ran in separate invocations, except in `fast-disk` and `single-small`. No run in the table had an error or a mismatch.
 
 | Scenario | Local files (s) | Spongepool (s) | Speedup | Old testbed | Core-s/GiB | Disks: written, read (GiB), seeks; local files against Spongepool |
 |---|---|---|---|---|---|---|
@@ -100,6 +100,11 @@ it moves 20% fewer bytes in about the same disk time. It holds 3.8 to 4.5 GiB in
 In `reclaim-small`, one lender had its memory back in 39.2 s, after a start of 0.11 s, and its own task was slowed by 7%.
 The first runs in which all lenders reclaim were stopped after 450 and 800 s without a result. The tasks' last, untimed
 verification reads everything from disks of 3.75 MiB/s, so the disks now lose their delay for that pass.
+
+A second attempt had no warm-up, tasks limited to 8 MiB/s, and a load average of 300 to 900. The lenders held only 750 to
+830 MB, below `min-lent`, so both runs are invalid and only indicate a miss. All nine lenders needed 246 s, with a start
+of 1.6 s. On disks that became busy, a reclaim had not ended after 300 s, and other jobs had lost 7,302 s (the worst
+220 s), the tasks' reads included. The full-size `reclaim` was not run.
 
 `wide-merge` from remote memory took 2.1, 3.7, 9.0 and 15.2 s for 100, 500, 1,000 and 2,000 runs, and fetched each byte
 1.02 to 1.09 times. In `small` from a new JVM, one file of 4 KiB, 1 MiB and 16 MiB took 97, 102 and 179 ms, against 20,
