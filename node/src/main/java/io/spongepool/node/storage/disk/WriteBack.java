@@ -27,8 +27,11 @@ final class WriteBack {
     /** A batch of this duration spends 4% of it on a hard disk's seek. */
     private static final long BATCH_MILLIS = 200;
 
-    private static final int MIN_BATCH_BYTES = 1 << 20;
-    private static final int MAX_BATCH_BYTES = 32 << 20;
+    /** A disk divides its time by queued bytes, so a long batch keeps reads and other jobs from delaying an eviction. */
+private static final long EVICTION_BATCH_MILLIS = 3000;
+
+private static final int MIN_BATCH_BYTES = 1 << 20;
+private static final int MAX_BATCH_BYTES = 64 << 20;
     /** No device is this fast, so such a batch was on disk already. */
     private static final long MAX_DEVICE_BYTES_PER_NANO = 20;
 
@@ -153,12 +156,13 @@ final class WriteBack {
             return null;
         }
         int startOffset = dirty.slots.firstKey();
-        if (evictingSegments.remove(dirty)) {
-            evictingSegments.add(dirty);
+        long batchMillis = BATCH_MILLIS;
+if (evictingSegments.remove(dirty)) { evictingSegments.add(dirty);
+batchMillis = EVICTION_BATCH_MILLIS;
             startOffset = dirty.evictions.firstKey();
         }
         long batchBytes = Math.max(
-                MIN_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, volume.getWriteBytesPerSecond() * BATCH_MILLIS / 1000));
+                MIN_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, volume.getWriteBytesPerSecond() * batchMillis / 1000));
         return new Batch(
                 dirty,
                 List.copyOf(dirty.slots
