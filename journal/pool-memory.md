@@ -60,3 +60,19 @@ Wrong guess: that the kernel's flusher, interleaving with the node's, caused the
 parity and chunks that had been read whenever a full lender was asked for memory. That gained nothing here or in the
 simulator (3.59x against 3.60x) and added small write-backs on lenders, so it was not kept.
 
+## Sudden growth on eight machines
+
+The set-up and the new design's figures are in docs/memory.md. Release 0.1.0 in the same run with unlimited growth: the kernel
+killed all eight nodes, and then the growing process on the three machines with tasks, whose tmpfs it could not free. The other
+five processes stalled for 15 to 41 s.
+
+A first attempt compared elapsed times with a control run, and showed 26 to 30 s against 10 s. That was the hypervisor's first
+touch of memory that the control had touched twice, not a wait, so the later runs read the kernel's stall time.
+
+In `lenders-grow-together` (cgroup v1, 500 MiB/s) the two processes were 0.1 and 0.2 s late on an idle machine.
+
+## Reclaim on busy disks
+
+`reclaim-small`, variant `all-busy`, first took over 290 s. Once the clean chunks were dropped, 27 tasks read them from the
+lenders' disks, another job read too, and a FIFO queue gave the write-back's batch of 200 ms a small share. The measured rate
+then fell, which shrank the batch further. A batch now lasts 3 s while an eviction waits.
