@@ -126,7 +126,7 @@ public final class Settings {
             "disk.max-lend-percent",
             "85",
             createIntegerParser(0, 100),
-            "A file system takes no chunks of other nodes once it is this many percent full. YARN removes a worker at 90.");
+            "A file system takes no chunks of other nodes once `df` shows it as this many percent full. YARN removes a worker at 90.");
     public static final Setting<Long> DISK_WRITE_RATE = defineSetting(
             "disk.write-rate",
             AUTO,

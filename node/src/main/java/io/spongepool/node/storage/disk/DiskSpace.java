@@ -35,7 +35,9 @@ final class DiskSpace {
         long occupiedBytes = sumOccupiedBytes();
         long usableBytes = fileStore.getUsableSpace();
         long freeBytes = usableBytes + Math.min(occupiedBytes, sumOccupiedBytes());
-        long unlentBytes = fileStore.getTotalSpace() / 100 * (100 - settings.maxUsagePercent());
+        // As in df, the blocks that are reserved for root are not part of the size.
+        long sizeBytes = fileStore.getTotalSpace() - fileStore.getUnallocatedSpace() + usableBytes;
+        long unlentBytes = sizeBytes / 100 * (100 - settings.maxUsagePercent());
         capacityBytes = freeBytes - settings.reserveBytes();
         lendableCapacityBytes = freeBytes - Math.max(settings.reserveBytes(), unlentBytes);
     }

@@ -28,10 +28,10 @@ final class WriteBack {
     private static final long BATCH_MILLIS = 200;
 
     /** A disk divides its time by queued bytes, so a long batch keeps reads and other jobs from delaying an eviction. */
-private static final long EVICTION_BATCH_MILLIS = 3000;
+    private static final long EVICTION_BATCH_MILLIS = 3000;
 
-private static final int MIN_BATCH_BYTES = 1 << 20;
-private static final int MAX_BATCH_BYTES = 64 << 20;
+    private static final int MIN_BATCH_BYTES = 1 << 20;
+    private static final int MAX_BATCH_BYTES = 64 << 20;
     /** No device is this fast, so such a batch was on disk already. */
     private static final long MAX_DEVICE_BYTES_PER_NANO = 20;
 
@@ -157,8 +157,9 @@ private static final int MAX_BATCH_BYTES = 64 << 20;
         }
         int startOffset = dirty.slots.firstKey();
         long batchMillis = BATCH_MILLIS;
-if (evictingSegments.remove(dirty)) { evictingSegments.add(dirty);
-batchMillis = EVICTION_BATCH_MILLIS;
+        if (evictingSegments.remove(dirty)) {
+            evictingSegments.add(dirty);
+            batchMillis = EVICTION_BATCH_MILLIS;
             startOffset = dirty.evictions.firstKey();
         }
         long batchBytes = Math.max(
