@@ -20,6 +20,9 @@ final class DiskSegment {
 
     final Path path;
 
+    /** An earlier process wrote the file, so any of its pages may be dirty. */
+    final boolean inherited;
+
     /** The disk has refused some of its pages, which must therefore stay in the page cache. */
     volatile boolean writeBackFailed;
 
@@ -42,6 +45,7 @@ final class DiskSegment {
         this.id = id;
         this.streamId = streamId;
         this.path = directory.path.resolve(FILE_PREFIX + id);
+        inherited = length > 0;
         appendOffset = length;
 
         occupiedBytes = length;

@@ -106,7 +106,13 @@ final class WriteBack {
     synchronized void evictSlot(DiskSegment segment, DiskAddress slot, Runnable onComplete) {
         DirtySegment dirty = dirtySegments.get(segment);
         if (dirty == null || !dirty.slots.containsKey(slot.offset())) {
-            dropSlot(segment, slot, onComplete);
+            if (segment.inherited) {
+                reserveBytes(slot.length());
+                addSlot(segment, slot);
+                evictSlot(segment, slot, onComplete);
+            } else {
+                dropSlot(segment, slot, onComplete);
+            }
             return;
         }
         dirty.evictions.merge(slot.offset(), onComplete, (first, second) -> () -> {

@@ -240,6 +240,25 @@ class CachedDiskStoreTest {
     }
 
     @Test
+    void writesBackRestoredChunksBeforeItReportsTheirEviction() throws IOException {
+        assumeCacheCanBeDropped();
+        DiskSettings settings = createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE);
+        startStore(settings);
+        List<Chunk> chunks = driver.writeChunks(store, 32, MIB);
+        store.close();
+        store = CachedDiskStore.open(settings, mountGuard, driver.allocator, driver.core);
+        assertThat(chunks).allMatch(chunk -> store.restore(chunk.address(), MIB));
+        store.finishRestore();
+
+        chunks.forEach(this::evictChunk);
+
+        // The kernel keeps a page to which it has a transient reference.
+        assertThat(findEvictedSlots(chunks)).hasSizeGreaterThan(chunks.size() / 2);
+        assertThat(store.getUnwrittenBytes()).isZero();
+        driver.verifyChunks(store, chunks);
+    }
+
+    @Test
     void reportsTruncatedAndMissingSegments() throws IOException {
         startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
         List<Chunk> chunks = driver.writeChunks(store, 1, MIB);
