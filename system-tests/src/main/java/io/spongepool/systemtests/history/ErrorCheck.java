@@ -73,7 +73,7 @@ final class ErrorCheck {
                                         && first.getOverlapMillis(second.getStartMillis(), second.getEndMillis()) > 0));
     }
 
-    /** There is room if the owner, or two other machines, had unreserved disk space throughout the call. */
+    /** There is room if the owner, or two other machines, had disk space throughout the call. */
     private boolean isClusterFull(Interval call) {
         Set<String> machinesWithRoom = new HashSet<>();
         boolean ownerFull = false;
@@ -82,9 +82,8 @@ final class ErrorCheck {
                     nodeIndex,
                     call.getStartMillis() - SAMPLE_WINDOW_MILLIS,
                     call.getEndMillis() + SAMPLE_WINDOW_MILLIS);
-            boolean full = samples.stream()
-                    .anyMatch(sample -> sample.getValue("DISK_AVAILABLE_BYTES") - sample.getValue("BACKING_BYTES")
-                            < MIN_FREE_BYTES);
+            String metric = nodeIndex == call.getNodeIndex() ? "DISK_AVAILABLE_BYTES" : "DISK_LENDABLE_BYTES";
+            boolean full = samples.stream().anyMatch(sample -> sample.getValue(metric) < MIN_FREE_BYTES);
             if (nodeIndex == call.getNodeIndex()) {
                 ownerFull = full;
             } else if (!full && !samples.isEmpty() && isReachable(nodeIndex, call)) {

@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** Checks recorded histories against the promises P1 to P6. The hosts' clocks must agree within about a second. */
+/** Checks recorded histories against the promises P1 to P7. The hosts' clocks must agree within about a second. */
 @Command(name = "HistoryChecker", description = "Checks merged histories. Exits with 1 if a promise is violated.")
 public final class HistoryChecker implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "DIRECTORY", description = "Searched recursively for *.history files.")
@@ -37,6 +37,7 @@ public final class HistoryChecker implements Callable<Integer> {
         });
         history.listFaults(Operation.RECLAIM).forEach(reclaim -> ReclaimCheck.checkReclaim(history, reclaim, report));
         history.getSampledNodes().forEach(nodeIndex -> CleanupCheck.checkNode(history, nodeIndex, report));
+        SurvivalCheck.checkProcesses(history, report);
         report.addCount("task_count", history.getTasks().size());
         report.addCount("node_fault_count", history.listNodeFaults().size());
         if (report.getMeasurement("read_bytes") == 0

@@ -9,11 +9,13 @@ import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,6 +36,11 @@ public final class NodeSampler implements Callable<Integer> {
 
     @Option(names = "--history", required = true, description = "The output directory.")
     Path historyDirectory = Path.of("");
+
+    /** The node's process in procfs, and when it was last seen running. */
+    private @Nullable Path observedProcess;
+
+    private long observationMillis;
 
     private NodeSampler() {}
 
@@ -68,13 +75,17 @@ public final class NodeSampler implements Callable<Integer> {
     }
 
     synchronized Sample recordSample() throws IOException {
+        recordExit();
         Properties config = parseProperties(Files.readString(configFile));
         Map<String, Long> values = new TreeMap<>();
         Path process = Path.of(
                 "/proc",
                 Files.readString(Path.of(getSetting(config, "node.pid-file"))).strip());
+        long startMillis = System.currentTimeMillis();
         Properties status = parseProperties(Files.readString(process.resolve("status")));
         values.put(Sample.ANONYMOUS_BYTES, parseStatusField(status, "RssAnon") << 10);
+        observedProcess = process;
+        observationMillis = startMillis;
         values.put(Sample.PEAK_RESIDENT_BYTES, parseStatusField(status, "VmHWM") << 10);
         values.put(Sample.THREADS, parseStatusField(status, "Threads"));
         try (Stream<Path> descriptors = Files.list(process.resolve("fd"))) {
@@ -82,8 +93,10 @@ public final class NodeSampler implements Callable<Integer> {
         } catch (UncheckedIOException e) {
             throw new IOException("Cannot list the descriptors of " + process, e);
         }
-        values.put(Sample.TMPFS_BYTES, measureAllocatedBytes(getSetting(config, "memory.directory")));
-        values.put(Sample.DISK_BYTES, measureAllocatedBytes(getSetting(config, "disk.directories")));
+        values.put(Sample.TMPFS_BYTES, Commands.measureAllocatedBytes(listDirectories(config, "memory.directory")));
+        List<Path> diskDirectories = listDirectories(config, "disk.directories");
+        values.put(Sample.DISK_BYTES, Commands.measureAllocatedBytes(diskDirectories));
+        values.put(Sample.CACHED_BYTES, PageCacheMeter.measureCachedBytes(diskDirectories));
         values.putAll(LocalNode.fetchMetrics(Path.of(getSetting(config, "node.socket"))));
         Sample sample = new Sample(
                 System.currentTimeMillis(), config.getProperty("machine.id", "machine-" + nodeIndex), values);
@@ -91,6 +104,28 @@ public final class NodeSampler implements Callable<Integer> {
             writer.writeEvent(sample.toEvent(nodeIndex));
         }
         return sample;
+    }
+
+    /** Records a NODE_EXIT if the process of the previous sample is gone. */
+    private void recordExit() throws IOException {
+        Path process = observedProcess;
+        // The link exe disappears at the exit, even if the parent has not yet reaped the process.
+        if (process == null || Files.exists(process.resolve("exe"))) {
+            return;
+        }
+        observedProcess = null;
+        String actor = "process-" + process.getFileName();
+        try (HistoryWriter writer = new HistoryWriter(historyDirectory, "node-" + nodeIndex)) {
+            writer.writeEvent(new Event(
+                    observationMillis,
+                    Event.Phase.BEGIN,
+                    Operation.NODE_EXIT,
+                    nodeIndex,
+                    actor,
+                    Event.Extent.NONE,
+                    ""));
+            writer.recordEvent(Event.Phase.OK, Operation.NODE_EXIT, nodeIndex, actor, Event.Extent.NONE, "");
+        }
     }
 
     private String getSetting(Properties config, String key) {
@@ -106,11 +141,11 @@ public final class NodeSampler implements Callable<Integer> {
         return Long.parseLong(value.split("\\s", 2)[0]);
     }
 
-    private static long measureAllocatedBytes(String directories) throws IOException {
-        return Commands.measureAllocatedBytes(Stream.of(directories.split(",", -1))
+    private List<Path> listDirectories(Properties config, String key) {
+        return Stream.of(getSetting(config, key).split(",", -1))
                 .filter(directory -> !directory.isBlank())
                 .map(directory -> Path.of(directory.strip()))
-                .toList());
+                .toList();
     }
 
     private static Properties parseProperties(String text) throws IOException {

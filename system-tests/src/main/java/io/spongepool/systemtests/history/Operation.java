@@ -23,6 +23,10 @@ enum Operation {
     STORAGE_FAULT,
     /** A reclaim or drain, until the node may lend again. The length is the lent byte count to keep. */
     RECLAIM,
+    /** A {@link GrowingProcess}. The length is its size, and the result's detail its longest delay in milliseconds. */
+    GROWTH,
+    /** The time from a sampler's last observation of a node's process until it found the process gone. */
+    NODE_EXIT,
     /** A node's metrics and operating system figures, as {@code NAME=VALUE} pairs in the detail. */
     SAMPLE;
 

@@ -1,6 +1,7 @@
 package io.spongepool.systemtests.history;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,12 +43,20 @@ final class ReclaimCheck {
 
     /** Lists the values of {@code sample} that show unreturned memory; {@code initial} precedes the reclaim. */
     static List<String> listExcess(Sample initial, long keepBytes, Sample sample) {
-        long anonymousLimitBytes = initial.getValue(Sample.ANONYMOUS_BYTES)
-                - initial.getValue("LENT_BYTES")
-                + keepBytes
-                + PROCESS_GROWTH_BYTES;
-        return sample.listValuesAbove(
-                Map.of("LENT_RESIDENT_BYTES", keepBytes, Sample.ANONYMOUS_BYTES, anonymousLimitBytes));
+        long residentLimitBytes =
+                getResidentBytes(initial) - initial.getValue("LENT_BYTES") + keepBytes + PROCESS_GROWTH_BYTES;
+        List<String> excess = new ArrayList<>(sample.listValuesAbove(Map.of("LENT_RESIDENT_BYTES", keepBytes)));
+        if (getResidentBytes(sample) > residentLimitBytes) {
+            excess.add("resident bytes=" + getResidentBytes(sample) + " (limit " + residentLimitBytes + ")");
+        }
+        return excess;
+    }
+
+    /** Returns the node's anonymous memory and page cache, without its own tasks' chunks. */
+    private static long getResidentBytes(Sample sample) {
+        return sample.getValue(Sample.ANONYMOUS_BYTES)
+                + sample.getValue(Sample.CACHED_BYTES)
+                - sample.getValue("LOCAL_MEMORY_BYTES");
     }
 
     /** From 2 s on, the lent byte count must be below its peak and never rise while it is above the limit. */

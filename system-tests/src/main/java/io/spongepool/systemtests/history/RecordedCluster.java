@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -29,6 +30,7 @@ final class RecordedCluster implements AutoCloseable {
     private final List<Thread> samplerThreads = new ArrayList<>();
     private final List<Sample> baselines = new ArrayList<>();
     private final List<LoadProcess> loads = new ArrayList<>();
+    private final List<Process> growingProcesses = new ArrayList<>();
     private final Map<Integer, Predicate<Sample>> reclaimGoals = new HashMap<>();
 
     RecordedCluster(ClusterBuilder builder) throws IOException {
@@ -83,28 +85,38 @@ final class RecordedCluster implements AutoCloseable {
 
     /** Starts a {@link LoadGenerator} with additional {@code options}. */
     LoadProcess startLoad(int nodeIndex, String... options) throws IOException {
+        return startLoad(List.of(), nodeIndex, options);
+    }
+
+    LoadProcess startLoad(List<String> javaOptions, int nodeIndex, String... options) throws IOException {
         String name = "load-" + loads.size();
         Path logFile = historyDirectory.resolve(name + ".log");
-        List<String> command = Commands.createJavaCommand(
-                LoadGenerator.class,
-                "-Xms16m",
-                "-Xmx1g",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData");
-        command.addAll(List.of(
-                "--socket=" + getNode(nodeIndex).getSocket(),
-                "--node=" + nodeIndex,
-                "--history=" + historyDirectory,
-                "--name=" + name));
+        List<String> command = createToolCommand(LoadGenerator.class, javaOptions, nodeIndex);
+        command.addAll(List.of("--socket=" + getNode(nodeIndex).getSocket(), "--name=" + name));
         command.addAll(List.of(options));
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(logFile.toFile())
-                .start();
+        Process process = startProcess(command, logFile);
         LoadProcess load = new LoadProcess(process, name, nodeIndex, logFile, faultWriter);
         loads.add(load);
         return load;
+    }
+
+    /** Starts a {@link GrowingProcess} with {@code options} through {@code commandPrefix}. */
+    void startGrowth(List<String> commandPrefix, int nodeIndex, String... options) throws IOException {
+        List<String> command = new ArrayList<>(commandPrefix);
+        command.addAll(createToolCommand(GrowingProcess.class, List.of("-XX:MaxDirectMemorySize=1t"), nodeIndex));
+        command.addAll(List.of(options));
+        growingProcesses.add(
+                startProcess(command, historyDirectory.resolve("growth-" + growingProcesses.size() + ".log")));
+    }
+
+    /** Waits for the growing processes. The checker reports one that is late. */
+    void waitForGrowth() throws IOException, InterruptedException {
+        for (Process process : growingProcesses) {
+            if (process.waitFor(2 * ReclaimCheck.FINISH_LIMIT.toSeconds(), TimeUnit.SECONDS)
+                    && process.exitValue() != 0) {
+                throw new IOException("A growing process exited with code " + process.exitValue());
+            }
+        }
     }
 
     void beginFault(Operation operation, int nodeIndex) {
@@ -118,6 +130,11 @@ final class RecordedCluster implements AutoCloseable {
     void killNode(int nodeIndex) throws IOException {
         beginFault(Operation.CRASH, nodeIndex);
         getNode(nodeIndex).kill();
+    }
+
+    void killNodeAndEraseChunks(int nodeIndex) throws IOException {
+        beginFault(Operation.CRASH, nodeIndex);
+        getNode(nodeIndex).killAndEraseChunks();
     }
 
     void startNode(int nodeIndex) throws IOException {
@@ -209,6 +226,7 @@ final class RecordedCluster implements AutoCloseable {
                 faultWriter) {
             samplerThreads.forEach(Thread::interrupt);
             loads.forEach(LoadProcess::killProcess);
+            growingProcesses.forEach(Process::destroyForcibly);
         }
         try {
             for (Thread thread : samplerThreads) {
@@ -217,6 +235,21 @@ final class RecordedCluster implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private List<String> createToolCommand(Class<?> mainClass, List<String> javaOptions, int nodeIndex) {
+        List<String> command = Commands.createJavaCommand(
+                mainClass, "-Xms16m", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData");
+        command.addAll(1, javaOptions);
+        command.addAll(List.of("--node=" + nodeIndex, "--history=" + historyDirectory));
+        return command;
+    }
+
+    private static Process startProcess(List<String> command, Path logFile) throws IOException {
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
     }
 
     private void recordFault(Event.Phase phase, Operation operation, int nodeIndex, long length) {

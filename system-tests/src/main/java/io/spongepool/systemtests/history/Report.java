@@ -19,6 +19,7 @@ final class Report {
         P4,
         P5,
         P6,
+        P7,
         LIVENESS,
         EVIDENCE
     }

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 /** A node's own metrics and the operating system's figures ({@code OS_*}) at one time. */
 record Sample(long timeMillis, String machineId, Map<String, Long> values) {
     static final String ANONYMOUS_BYTES = "OS_ANONYMOUS_BYTES";
+    static final String CACHED_BYTES = "OS_CACHED_BYTES";
     static final String PEAK_RESIDENT_BYTES = "OS_PEAK_RESIDENT_BYTES";
     static final String TMPFS_BYTES = "OS_TMPFS_BYTES";
     static final String DISK_BYTES = "OS_DISK_BYTES";

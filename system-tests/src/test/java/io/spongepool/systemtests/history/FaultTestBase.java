@@ -137,6 +137,13 @@ abstract class FaultTestBase {
         waitForIncrease(OWNER, "READ_BYTES_TOTAL", 8 * MIB);
     }
 
+    void waitForLogMessage(int nodeIndex, String message) throws Exception {
+        RecordedCluster.waitUntil(
+                "node " + nodeIndex + " logs '" + message + "'",
+                Duration.ofMinutes(1),
+                () -> Files.readString(cluster.getNode(nodeIndex).getLogFile()).contains(message));
+    }
+
     void waitForRepair() throws Exception {
         recordMeasurement("max_repair_millis", cluster.waitForRepair().toMillis());
         recordMeasurement("repaired_chunk_count", cluster.sumMetric("REPAIRED_CHUNKS_TOTAL"));

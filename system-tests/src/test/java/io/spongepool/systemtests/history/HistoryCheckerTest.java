@@ -123,8 +123,8 @@ class HistoryCheckerTest {
         addSample(2, Map.of());
         nowMillis += 10_000;
         addSample(0, Map.of("DISK_AVAILABLE_BYTES", ownerGib * GIB));
-        addSample(1, Map.of("DISK_AVAILABLE_BYTES", firstHolderGib * GIB));
-        addSample(2, Map.of("DISK_AVAILABLE_BYTES", secondHolderGib * GIB));
+        addSample(1, Map.of("DISK_LENDABLE_BYTES", firstHolderGib * GIB));
+        addSample(2, Map.of("DISK_LENDABLE_BYTES", secondHolderGib * GIB));
         addCall(Operation.SYNC, Event.Extent.NONE, Event.Extent.NONE, "CapacityExceededException: full");
         nowMillis += 10_000;
         assertViolations(rule);
@@ -133,14 +133,48 @@ class HistoryCheckerTest {
     @ParameterizedTest
     @CsvSource({"3, 100, 0,", "4, 100, 0, P3", "5, 100, 0, P3", "3, 121, 0, P3", "3, 100, 4, P3"})
     void rejectsLateOrIncompleteReclaim(
-            long lentGibAfter3Seconds, long finishSeconds, long finalAnonymousGib, Report.Rule rule) {
+            long lentGibAfter3Seconds, long finishSeconds, long finalCachedGib, Report.Rule rule) {
         addLenderSample(4, 4);
         addFault(Event.Phase.BEGIN, Operation.RECLAIM, 0, "machine-0");
         nowMillis += 3000;
         addLenderSample(lentGibAfter3Seconds, 4);
         nowMillis += (finishSeconds - 3) * 1000;
-        addLenderSample(0, finalAnonymousGib);
+        addLenderSample(0, finalCachedGib);
         nowMillis += 30_000;
+        assertViolations(rule);
+    }
+
+    @Test
+    void rejectsReclaimThatLeavesAnonymousMemory() {
+        addLenderSample(4, 4);
+        addFault(Event.Phase.BEGIN, Operation.RECLAIM, 0, "machine-0");
+        addSample(0, Map.of(Sample.ANONYMOUS_BYTES, GIB));
+        nowMillis += 121_000;
+        assertViolations(Report.Rule.P3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0,", "2, 0, P7", "1, 10, P7"})
+    void rejectsNodeExitWithoutRecordedCrash(int crashedNodeIndex, long exitDelaySeconds, Report.Rule rule) {
+        addFault(Event.Phase.BEGIN, Operation.CRASH, crashedNodeIndex, "machine");
+        addFault(Event.Phase.BEGIN, Operation.NODE_EXIT, 1, "process-1");
+        addFault(Event.Phase.OK, Operation.CRASH, crashedNodeIndex, "machine");
+        addFault(Event.Phase.OK, Operation.NODE_EXIT, 1, "process-1");
+        if (exitDelaySeconds > 0) {
+            nowMillis += exitDelaySeconds * 1000;
+            addFault(Event.Phase.BEGIN, Operation.NODE_EXIT, 1, "process-2");
+            addFault(Event.Phase.OK, Operation.NODE_EXIT, 1, "process-2");
+        }
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"120000,", "120001, P3", ", P7"})
+    void rejectsKilledOrDelayedGrowingProcess(String delayMillis, Report.Rule rule) {
+        addFault(Event.Phase.BEGIN, Operation.GROWTH, 0, "growth");
+        if (delayMillis != null) {
+            addEvent(Event.Phase.OK, Operation.GROWTH, 0, "growth", Event.Extent.NONE, delayMillis);
+        }
         assertViolations(rule);
     }
 
@@ -210,7 +244,7 @@ class HistoryCheckerTest {
         addEvent(phase, operation, nodeIndex, actor, Event.Extent.NONE, "");
     }
 
-    private void addLenderSample(long lentGib, long anonymousGib) {
+    private void addLenderSample(long lentGib, long cachedGib) {
         addSample(
                 0,
                 Map.of(
@@ -218,8 +252,8 @@ class HistoryCheckerTest {
                         lentGib * GIB,
                         "LENT_RESIDENT_BYTES",
                         lentGib * GIB,
-                        Sample.ANONYMOUS_BYTES,
-                        anonymousGib * GIB));
+                        Sample.CACHED_BYTES,
+                        cachedGib * GIB));
     }
 
     private void addSample(int nodeIndex, Map<String, Long> nonzeroValues) {
@@ -227,7 +261,12 @@ class HistoryCheckerTest {
         Stream.concat(
                         CleanupCheck.ZERO_WHEN_IDLE.stream(),
                         Stream.of(
-                                Sample.ANONYMOUS_BYTES, Sample.TMPFS_BYTES, Sample.DISK_BYTES, "DISK_AVAILABLE_BYTES"))
+                                Sample.ANONYMOUS_BYTES,
+                                Sample.CACHED_BYTES,
+                                Sample.TMPFS_BYTES,
+                                Sample.DISK_BYTES,
+                                "DISK_AVAILABLE_BYTES",
+                                "DISK_LENDABLE_BYTES"))
                 .forEach(name -> values.putIfAbsent(name, 0L));
         events.add(new Sample(nowMillis++, "machine-" + nodeIndex, values).toEvent(nodeIndex));
     }

@@ -45,7 +45,6 @@ class LenderOverloadTest extends FaultTestBase {
 
         long growthBytes = cluster.recordSample(0).getValue(Sample.PEAK_RESIDENT_BYTES) - idleBytes;
         recordMeasurement("peak_resident_growth_bytes", growthBytes);
-        assertThat(growthBytes)
-                .isLessThanOrEqualTo(POOL_BYTES + INBOUND_BUFFER_BYTES + CleanupCheck.PROCESS_GROWTH_BYTES);
+        assertThat(growthBytes).isLessThanOrEqualTo(INBOUND_BUFFER_BYTES + CleanupCheck.PROCESS_GROWTH_BYTES);
     }
 }

@@ -62,7 +62,7 @@ class ReclaimTest extends FaultTestBase {
         disk.fillFreeSpace();
         cluster.startReclaim(LENDER, 0);
         cluster.finishReclaims();
-        assertThat(cluster.sumMetric("MOVED_BYTES_TOTAL")).isGreaterThan(64 * MIB);
+        assertThat(cluster.getNode(LENDER).getMetric("EVICTED_BYTES_TOTAL")).isGreaterThan(64 * MIB);
         killSecondMachineAfterRepair();
     }
 
@@ -79,7 +79,7 @@ class ReclaimTest extends FaultTestBase {
         reader.resumeProcess();
     }
 
-    /** Only the disk backing has room for the lent chunks. */
+    /** The disks have no room except the slots that the lent chunks already have. */
     @Tag("long")
     @Test
     void reclaimsOnAllLendersOfFullCluster() throws Exception {

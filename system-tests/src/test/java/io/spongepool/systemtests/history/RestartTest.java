@@ -97,6 +97,28 @@ class RestartTest extends FaultTestBase {
     }
 
     @Test
+    void keepsChunksThroughSimultaneousRestartOfAllNodes() throws Exception {
+        startLoadedCluster(createBuilder());
+        for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+            cluster.killNode(nodeIndex);
+        }
+        // The owners go first, since their tasks wait for only 30 s.
+        for (int nodeIndex = NODE_COUNT - 1; nodeIndex >= 0; nodeIndex--) {
+            cluster.startNode(nodeIndex);
+        }
+        waitForProgress();
+    }
+
+    @Test
+    void repairsChunksOfHolderThatRestartsWithoutThem() throws Exception {
+        startLoadedCluster(createBuilder());
+        cluster.killNodeAndEraseChunks(LENDER);
+        cluster.startNode(LENDER);
+        killSecondMachineAfterRepair();
+        assertThat(cluster.sumMetric("REPAIRED_CHUNKS_TOTAL")).isPositive();
+    }
+
+    @Test
     void survivesRollingRestart() throws Exception {
         startLoadedCluster(createBuilder());
         for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {

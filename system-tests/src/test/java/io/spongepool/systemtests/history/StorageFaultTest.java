@@ -118,13 +118,6 @@ class StorageFaultTest extends FaultTestBase {
         killSecondMachineAfterRepair();
     }
 
-    private void waitForLogMessage(int nodeIndex, String message) throws Exception {
-        RecordedCluster.waitUntil(
-                "node " + nodeIndex + " logs '" + message + "'",
-                Duration.ofMinutes(1),
-                () -> Files.readString(cluster.getNode(nodeIndex).getLogFile()).contains(message));
-    }
-
     private TestDisk failSecondDirectory(int nodeIndex) throws Exception {
         TestDisk disk = startWithSecondDirectory(nodeIndex);
         cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
@@ -168,22 +161,22 @@ class StorageFaultTest extends FaultTestBase {
     }
 
     private void corruptTier(Tier tier) throws Exception {
-        startCluster(createBuilder());
+        int nodeIndex = errorsExpected ? OWNER : LENDER;
+        // The node has chunks in only one tier, because both are in the same files.
+        startCluster(
+                tier == Tier.LOCAL_MEMORY || tier == Tier.REMOTE_MEMORY
+                        ? createBuilder().setting(nodeIndex, "memory.size", "1g")
+                        : createBuilder().setting(nodeIndex, "memory.size", "0"));
         startLoads("--data=256m");
         PayloadCorruptor corruptor = new PayloadCorruptor(
                 ownerLoad.name() + ".0",
                 ownerLoad.name() + ".1",
                 otherOwnerLoad.name() + ".0",
                 otherOwnerLoad.name() + ".1");
-        int nodeIndex = errorsExpected ? OWNER : LENDER;
         LocalNode node = cluster.getNode(nodeIndex);
         cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
         node.pause();
-        int flipCount = switch (tier) {
-            case LOCAL_MEMORY -> corruptor.corruptFiles(node.getMemoryDirectory());
-            case REMOTE_MEMORY -> corruptor.corruptAnonymousMemory(node);
-            case LOCAL_DISK, REMOTE_DISK -> corruptor.corruptFiles(node.getDiskDirectory());
-        };
+        int flipCount = corruptor.corruptFiles(node.getDiskDirectory());
         node.resume();
         assertThat(flipCount).isPositive();
         recordMeasurement("flipped_bit_count", flipCount);

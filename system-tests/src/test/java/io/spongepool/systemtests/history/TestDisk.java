@@ -1,6 +1,7 @@
 package io.spongepool.systemtests.history;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
@@ -9,16 +10,26 @@ import java.nio.file.Path;
 
 /** An ext4 file system on a loop device, which can be made to return real ENOSPC and EIO errors, or to hang. */
 final class TestDisk implements AutoCloseable {
+    /** A rule in the root cgroup also covers the kernel's write-back threads. */
+    private static final Path THROTTLE_FILE = Path.of("/sys/fs/cgroup/blkio/blkio.throttle.write_bps_device");
+
     private final Path mountPoint;
     private final Path imageFile;
     private final String device;
 
+    private boolean throttled;
+
     TestDisk(Path mountPoint) throws IOException {
+        this(mountPoint, "1G");
+    }
+
+    /** {@code size} has the syntax of mkfs. */
+    TestDisk(Path mountPoint, String size) throws IOException {
         Prerequisites.assumeScriptSucceeds("mkfs.ext4 -V; unshare --mount losetup --find");
         this.mountPoint = Files.createDirectories(mountPoint);
         imageFile = Path.of(mountPoint + ".img");
-        Commands.runCommand("mkfs.ext4", "-q", "-m0", "-b4096", imageFile, "1G");
-        Commands.runCommand("mount", "-o", "loop", imageFile, mountPoint);
+        Commands.runCommand("mkfs.ext4", "-q", "-m0", "-b4096", "-E", "lazy_journal_init=1", imageFile, size);
+        Commands.runCommand("mount", "-o", "loop,noinit_itable", imageFile, mountPoint);
         device = Commands.runCommand("findmnt", "-no", "SOURCE", mountPoint).strip();
     }
 
@@ -28,7 +39,7 @@ final class TestDisk implements AutoCloseable {
 
     /** Takes all free space, as another job might. */
     void fillFreeSpace() throws IOException {
-        assertThatThrownBy(() -> Commands.runCommand("fallocate", "-l", "2G", mountPoint.resolve("filler")))
+        assertThatThrownBy(() -> Commands.runCommand("fallocate", "-l", "1T", mountPoint.resolve("filler")))
                 .hasMessageContaining("No space left");
     }
 
@@ -45,6 +56,18 @@ final class TestDisk implements AutoCloseable {
         Commands.runCommand("fsfreeze", "--unfreeze", mountPoint);
     }
 
+    /** Limits the writes that reach the device, and not those to the page cache. The rate 0 removes the limit. */
+    void setWriteRate(long bytesPerSecond) throws IOException {
+        assumeTrue(Files.isWritable(THROTTLE_FILE), "Needs the blkio controller of cgroup v1");
+        if (!throttled) {
+            // Otherwise the image's page cache would hold a second, unthrottled copy of each write.
+            Commands.runCommand("losetup", "--direct-io=on", device);
+        }
+        String deviceNumber = Files.readString(Path.of("/sys/block", device.substring("/dev/".length()), "dev"));
+        Files.writeString(THROTTLE_FILE, deviceNumber.strip() + " " + bytesPerSecond);
+        throttled = bytesPerSecond > 0;
+    }
+
     /** Shrinks the device to zero sectors, so that every request to it fails. */
     void failDevice() throws IOException {
         Commands.runCommand("truncate", "-s0", imageFile);
@@ -53,6 +76,9 @@ final class TestDisk implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (throttled) {
+            setWriteRate(0);
+        }
         if (Files.exists(imageFile)) {
             Commands.runCommand("umount", "--lazy", mountPoint);
             Files.delete(imageFile);

@@ -1,0 +1,165 @@
+package io.spongepool.systemtests.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.spongepool.client.AdminClient;
+import io.spongepool.node.cluster.ClusterBuilder;
+import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.os.MemoryCgroup;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Processes grow in the memory cgroups of nodes with default memory settings, faster than the nodes' disks write. Each
+ * process fits beside the node's JVM, but not beside its pool.
+ */
+class MemoryPressureTest extends FaultTestBase {
+    private static final long CGROUP_BYTES = 1024 * MIB;
+    private static final long GROWTH_BYTES = 680 * MIB;
+    private static final long DISK_BYTES_PER_SECOND = 50 * MIB;
+    private static final String UNLIMITED_RATE = "1t";
+
+    private final Map<Integer, MemoryCgroup> cgroups = new HashMap<>();
+    private final Map<Integer, TestDisk> disks = new HashMap<>();
+
+    @Test
+    void survivesGrowthOnTwoLendersAtOnce() throws Exception {
+        fillLenders(LENDER, OTHER_LENDER);
+        startGrowth(UNLIMITED_RATE);
+        waitForGrowth();
+        waitForMetric(LENDER, "POOL_LIMIT_BYTES", CGROUP_BYTES / 2);
+    }
+
+    @Test
+    void survivesGrowthOnOwnerWithFullDisk() throws Exception {
+        startCluster(limitNodes(OWNER).setting(OWNER, "placement.strict-tier-order", "true"));
+        cluster.startLoad(OWNER, "--data=512m").waitUntilReady();
+        waitForPageCache(OWNER);
+        disks.get(OWNER).fillFreeSpace();
+        startGrowth(UNLIMITED_RATE);
+        waitForGrowth();
+    }
+
+    @Tag("long")
+    @ParameterizedTest
+    @ValueSource(strings = {"100m", "1g", UNLIMITED_RATE})
+    void survivesGrowthOnAllLendersAtOnce(String rate) throws Exception {
+        fillLenders(0, 1, 2, 3, 4);
+        startGrowth(rate);
+        waitForGrowth();
+    }
+
+    @Tag("long")
+    @Test
+    void survivesGrowthAfterDisksSlowDown() throws Exception {
+        fillLenders(LENDER, OTHER_LENDER);
+        for (TestDisk disk : disks.values()) {
+            disk.setWriteRate(DISK_BYTES_PER_SECOND / 10);
+        }
+        cluster.startLoad(OWNER, "--rate=1g");
+        waitForIncrease(LENDER, "ADMITTED_BYTES_TOTAL", 32 * MIB);
+        startGrowth(UNLIMITED_RATE);
+        waitForGrowth();
+    }
+
+    /** Paused nodes evict nothing, so the kernel must reclaim their pools by itself. */
+    @Tag("long")
+    @Test
+    void survivesGrowthWhileLendersArePaused() throws Exception {
+        fillLenders(LENDER, OTHER_LENDER);
+        startGrowth(UNLIMITED_RATE);
+        cluster.pauseNodes(Duration.ofSeconds(20), LENDER, OTHER_LENDER);
+        waitForGrowth();
+    }
+
+    @Tag("long")
+    @Test
+    void survivesGrowthDuringCrashAndRestarts() throws Exception {
+        fillLenders(LENDER, OTHER_LENDER, 0);
+        cluster.killNodeAndEraseChunks(4);
+        cluster.killNode(OWNER);
+        startGrowth(UNLIMITED_RATE);
+        cluster.startNode(OWNER);
+        waitForRepair();
+        cluster.endFault(Operation.CRASH, 4);
+        cluster.waitForGrowth();
+        startGrowth(UNLIMITED_RATE);
+        cluster.killNode(LENDER);
+        cluster.startNode(LENDER);
+        waitForGrowth();
+    }
+
+    @Tag("long")
+    @Test
+    void returnsMemoryForStartingContainer() throws Exception {
+        fillLenders(LENDER);
+        try (AdminClient admin = AdminClient.open(cluster.getNode(LENDER).getSocket())) {
+            admin.reserveMemory("container_1", GROWTH_BYTES);
+        }
+        RecordedCluster.waitUntil(
+                "the reserved memory is free",
+                Duration.ofSeconds(30),
+                () -> cluster.recordSample(LENDER).getValue(Sample.CACHED_BYTES) < CGROUP_BYTES - GROWTH_BYTES);
+    }
+
+    /** Gives each of the nodes a memory cgroup and a disk of its own. */
+    private ClusterBuilder limitNodes(int... nodeIndexes) throws IOException {
+        ClusterBuilder builder =
+                LocalCluster.builder(directory).nodeCount(NODE_COUNT).diskBytes(4096 * MIB);
+        for (int nodeIndex : nodeIndexes) {
+            MemoryCgroup cgroup =
+                    registerResource(MemoryCgroup.tryCreate().orElseGet(() -> abort("Needs root and cgroup v1")));
+            cgroup.setLimit(CGROUP_BYTES);
+            TestDisk disk = registerResource(new TestDisk(directory.resolve("mount-" + nodeIndex), "3G"));
+            disk.setWriteRate(DISK_BYTES_PER_SECOND);
+            builder.commandPrefix(nodeIndex, cgroup.getCommandPrefix())
+                    .setting(nodeIndex, "memory.size", "auto")
+                    .setting(nodeIndex, "disk.directories", disk.getDirectory().toString());
+            cgroups.put(nodeIndex, cgroup);
+            disks.put(nodeIndex, disk);
+        }
+        return builder;
+    }
+
+    private void fillLenders(int... nodeIndexes) throws Exception {
+        ClusterBuilder builder = limitNodes(nodeIndexes);
+        for (int owner : List.of(OWNER, OTHER_OWNER)) {
+            builder.setting(owner, "memory.size", "0").setting(owner, "disk.size", "0");
+        }
+        startCluster(builder);
+        startLoads("--data=1g");
+        for (int nodeIndex : nodeIndexes) {
+            waitForPageCache(nodeIndex);
+        }
+    }
+
+    private void waitForPageCache(int nodeIndex) throws Exception {
+        RecordedCluster.waitUntil(
+                "the pool of node " + nodeIndex + " leaves no room for the growing process",
+                Duration.ofMinutes(2),
+                () -> cluster.recordSample(nodeIndex).getValue(Sample.CACHED_BYTES) > CGROUP_BYTES - GROWTH_BYTES);
+    }
+
+    private void startGrowth(String rate) throws IOException {
+        for (Map.Entry<Integer, MemoryCgroup> entry : cgroups.entrySet()) {
+            cluster.startGrowth(
+                    entry.getValue().getCommandPrefix(), entry.getKey(), "--size=" + GROWTH_BYTES, "--rate=" + rate);
+        }
+    }
+
+    private void waitForGrowth() throws Exception {
+        cluster.waitForGrowth();
+        for (MemoryCgroup cgroup : cgroups.values()) {
+            assertThat(cgroup.hasOomKill()).as("OOM kill in a node's cgroup").isFalse();
+        }
+        waitForProgress();
+    }
+}
