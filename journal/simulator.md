@@ -45,3 +45,56 @@ have needed acknowledgments and retries, while the digest repairs itself after a
 500 machines did not finish in 280 s, and the guess was a hot spot in the core. The profile was flat: the largest part,
 a third, was `Owner.makeProgress`. 100 machines cost 95 CPU seconds for about 450 simulated seconds, which is 0.2% of a core
 per node. The run needs 11 minutes because it is that large; nothing in the core was changed for it.
+
+## Figures with anonymous lent memory
+
+These runs used the first memory design, in which disk backing limited what a node could lend. They were not repeated
+with the page cache as the pool.
+
+### True size
+
+300 tasks start together, write 30 to 80 GB each and read it back, without faults. Each machine has a 10 Gbit/s link and
+one 150 MiB/s disk without seek time. The machines without a task share 10 TB of idle memory. Racks have 40 machines and
+no uplink limit. Chunks are 32 MiB and nodes report every 10 s. One run each, of commit 6e2a924:
+
+| Machines | 500 | 1,000 | 5,000 |
+|---|---|---|---|
+| Speedup of the slowest task over its local disk | 2.4 | 5.6 | 7.5 |
+| Control messages that a node sends per second, mean | 70 | 25 | 5 |
+| The same for a tracker | 168 | 121 | 367 |
+| Peers that a node contacted in the whole run, mean | 84 | 45 | 11 |
+| The same, most (trackers excluded) | 130 | 98 | 78 |
+| Records in a node's largest log snapshot | 698 | 280 | 276 |
+| Puts that leave their rack | 58% | 17% | 5% |
+| Bytes into the busiest lender, over the mean | 1.02 | 1.06 | 1.36 |
+
+- With one disk a machine, disk backing limits the speedup: 500 disks back 5.5 TB of the 10 TB.
+- Messages, peers and metadata per node do not grow with the cluster.
+- The trackers are the next limit: each hears from every node, so their connections and messages grow linearly.
+
+### Skewed spills
+
+`skew` has the sizes, rates and racks of the [benchmark scenario](../docs/scaling.md#spill-time) `scale`, but a link for each node.
+With 1,000 nodes and 300 tasks, the busiest lender receives 1.32 to 1.33 times the mean, and under 1% of the puts leave
+their rack (three seeds, commit 6e2a924). `LenderBalanceTest` sets limits on both.
+
+### Herding
+
+30 tasks start together among 40 equal lenders, with hints up to 10 s old. Each cell is the speedup of the slowest task,
+and the busiest lender's bytes over the mean (`mvn test -pl simulator -am -Plong -Dtest=HerdTest`).
+
+| Holder choice | Trackers' hints only | With windows and loads on replies |
+|---|---|---|
+| Most free | 3.9, 3.55 | 7.1, 1.01 |
+| Random | 7.1, 1.05 | 7.1, 1.02 |
+| Best of two | 7.1, 1.03 | **7.1, 1.01** (production) |
+
+## Review after the change to the page cache
+
+| Change to a check | Verdict |
+|---|---|
+| P3's deadline no longer exempts full or failing disks and multiple failures; P4 no longer allows for backing | Stricter |
+| The fault `GRACEFUL_STOP` is gone | Right: a stop no longer evicts |
+| "No allocation above the lend limit" went with the store of lent memory | Lost strictness: nothing checked that a reclaiming lender stops admitting. `StorageAudit` now does, with a planted bug |
+| The lent counter must be at least, not exactly, what the store has; the local memory counter is no longer compared | Weaker, and left: the counters lag the kernel's drops by design. Both must still be 0 at the end |
+| A lower bound on the peer count fell from 80 to 70 | Harmless: the test's limits on imbalance and on the most peers are unchanged |

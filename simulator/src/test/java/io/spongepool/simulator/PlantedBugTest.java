@@ -31,6 +31,13 @@ class PlantedBugTest {
                 arguments(
                         "the lender evicts nothing", "P3", new Mutation("pool/CachedSlots", "eviction.request();", "")),
                 arguments(
+                        "a reclaiming lender admits chunks",
+                        "P3",
+                        new Mutation(
+                                "holder/Admission",
+                                "(inMemory ? getMemoryFreeBytes(diskFreeBytes) : diskFreeBytes) < slotBytes",
+                                "diskFreeBytes < slotBytes")),
+                arguments(
                         "writes ignore the release budget",
                         "P7",
                         new Mutation("pool/WriteQueue", "&& disk.getUnwrittenBytes() < budget.getLimitBytes()", "")),

@@ -22,6 +22,9 @@ final class StorageAudit {
     private final Map<Content, Put> committedPuts = new HashMap<>();
     private final Map<Content, Integer> copyCounts = new HashMap<>();
     private boolean storageChanged;
+    private long lastLentBytes;
+    private long lastLendLimitBytes;
+    private long lastCheckNanos;
 
     StorageAudit(SimulatedNode node) {
         this.node = node;
@@ -64,7 +67,23 @@ final class StorageAudit {
                     node.info,
                     status.get(Metric.LENT_BYTES),
                     node.disk.getLentBytes());
+            checkAdmission(status.get(Metric.LENT_BYTES));
         }
+    }
+
+    /** Above an unchanged lend limit, lent memory may only fall. A restart recounts it. */
+    private void checkAdmission(long lentBytes) {
+        Violation.check(
+                lentBytes <= Math.max(node.lendLimitBytes, lastLentBytes)
+                        || node.lendLimitBytes != lastLendLimitBytes
+                        || node.faultyUntilNanos >= lastCheckNanos,
+                "P3: {0} admits up to {1} lent bytes, above its limit of {2}",
+                node.info,
+                lentBytes,
+                node.lendLimitBytes);
+        lastLentBytes = lentBytes;
+        lastLendLimitBytes = node.lendLimitBytes;
+        lastCheckNanos = node.queue.getNanos();
     }
 
     private void checkCounter(String name, long countedBytes, SlotStore store) {
