@@ -37,7 +37,11 @@ class CleanCopyFaultTest extends FaultTestBase {
     void readsDiskAfterBitsFlipInCopies() throws Exception {
         startWithCleanCopies(createBuilder());
         PayloadCorruptor corruptor = new PayloadCorruptor(ownerLoad.name() + ".0", ownerLoad.name() + ".1");
-        assertThat(corruptor.corruptAnonymousMemory(cluster.getNode(LENDER))).isPositive();
+        LocalNode node = cluster.getNode(LENDER);
+        node.pause();
+        int flipCount = corruptor.corruptAnonymousMemory(node);
+        node.resume();
+        assertThat(flipCount).isPositive();
         readRemainingCopies();
         assertThat(cluster.sumMetric("CORRUPT_CHUNKS_TOTAL")).isPositive();
     }

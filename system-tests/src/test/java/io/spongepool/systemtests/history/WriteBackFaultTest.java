@@ -22,13 +22,13 @@ class WriteBackFaultTest extends FaultTestBase {
         killSecondMachineAfterRepair();
     }
 
-    /** The only copy of an owner's chunk is in the page cache, from which it must move. */
+    /** The only copy of an owner's chunk is in the page cache, and has no other disk to move to. */
     @Test
-    void movesDirtyChunksOffHungOwnerDisk() throws Exception {
+    void keepsDirtyChunksWhileOwnerDiskHangs() throws Exception {
         startWithDirtyChunks(OWNER);
         disks.get(0).setWriteRate(1024);
         try {
-            waitForMetric(OWNER, "MOVED_BYTES_TOTAL", 8 * MIB);
+            waitForMetric(OWNER, "FAILED_DISK_DIRECTORIES", 1);
             waitForProgress();
         } finally {
             disks.get(0).setWriteRate(0);
