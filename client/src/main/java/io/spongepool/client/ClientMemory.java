@@ -156,6 +156,11 @@ final class ClientMemory {
                     return buffer;
                 }
             }
+            // No other thread can evict a stream during its call, so streams that wait here must hold nothing.
+            if (requester.getHeldBytes() > 0) {
+                evictLockedHolder(requester);
+                continue;
+            }
             if (maxPrivateSegmentCount == 0) {
                 maxPrivateSegmentCount = 1;
                 throw new IOException("Cannot allocate 1 MiB of direct memory; raise -XX:MaxDirectMemorySize");
@@ -271,13 +276,21 @@ final class ClientMemory {
         if (holder.streamLock.isHeldByCurrentThread() || !holder.streamLock.tryLock()) {
             return false;
         }
+        try {
+            evictLockedHolder(holder);
+        } finally {
+            holder.streamLock.unlock();
+        }
+        return true;
+    }
+
+    /** Hold the stream lock of {@code holder}. Releases the memory's lock meanwhile. */
+    private void evictLockedHolder(BufferHolder holder) {
         lock.unlock();
         try {
             holder.evictBuffers();
         } finally {
-            holder.streamLock.unlock();
             lock.lock();
         }
-        return true;
     }
 }

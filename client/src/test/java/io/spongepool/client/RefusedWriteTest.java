@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -104,6 +106,45 @@ class RefusedWriteTest {
             assertThat(Arrays.mismatch(
                             overflows.get(index).toByteArray(), Arrays.copyOfRange(expected, index, index + length)))
                     .isEqualTo(-1);
+        }
+    }
+
+    /** Each writer keeps 1 MiB during its call: the refused bytes, or the start of a file that may still be small. */
+    @ParameterizedTest
+    @CsvSource({"0, 2097152", "2097152, 1048576"})
+    @Timeout(value = 15, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void finishesWritesWhenWaitingWritersHoldAllMemory(int capacityBytes, int totalBytes) throws Exception {
+        node.maxFileBytes = capacityBytes;
+        List<FutureTask<Void>> tasks = new ArrayList<>();
+        for (int index = 0; index < 32; index++) {
+            ByteArrayOutputStream overflow = new ByteArrayOutputStream();
+            SpillFile file = session.createFile();
+            SpillOutputStream output = file.openOutputStream(overflow);
+            tasks.add(new FutureTask<>(() -> {
+                output.write(expected, 0, totalBytes);
+                output.close();
+                assertThat(file.length()).isEqualTo(Math.min(capacityBytes, totalBytes));
+                assertThat(Arrays.mismatch(
+                                overflow.toByteArray(), Arrays.copyOfRange(expected, (int) file.length(), totalBytes)))
+                        .isEqualTo(-1);
+                return null;
+            }));
+        }
+        // All writers enter their calls before any proceeds, so none can evict another.
+        session.lock.lock();
+        try {
+            for (FutureTask<Void> task : tasks) {
+                Thread thread = new Thread(task);
+                thread.start();
+                while (!session.lock.hasQueuedThread(thread)) {
+                    Thread.sleep(1);
+                }
+            }
+        } finally {
+            session.lock.unlock();
+        }
+        for (FutureTask<Void> task : tasks) {
+            task.get();
         }
     }
 
