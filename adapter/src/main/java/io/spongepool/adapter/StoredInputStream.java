@@ -1,5 +1,6 @@
 package io.spongepool.adapter;
 
+import io.spongepool.protocol.Buffers;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +35,7 @@ public final class StoredInputStream extends InputStream {
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
+        Buffers.checkRange(target, offset, length);
         RangeReader openReader = getReader();
         int count = (int) Math.min(length, fileLength - position);
         for (int copiedBytes = 0; copiedBytes < count; ) {

@@ -87,6 +87,17 @@ class SpillStoreTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void rejectsNegativeReadLength() throws IOException {
+        try (SpillStore store = createStore(1);
+                StoredInputStream input = writeFile(store, "run", 100).openInputStream()) {
+            input.seek(50);
+            assertThatThrownBy(() -> input.read(new byte[10], 0, -1)).isInstanceOf(IndexOutOfBoundsException.class);
+            verifyNextRange(input, 100);
+            assertThat(input.getPosition()).isGreaterThan(50);
+        }
+    }
+
     /** As Spark's partition files are. The client takes one stream's buffers while another is being written. */
     @ParameterizedTest
     @ValueSource(ints = {3, 40, 300})
