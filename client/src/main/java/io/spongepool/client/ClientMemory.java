@@ -161,8 +161,8 @@ final class ClientMemory {
                 evictLockedHolder(requester);
                 continue;
             }
-            if (maxPrivateSegmentCount == 0) {
-                maxPrivateSegmentCount = 1;
+            if (maxPrivateSegmentCount == 0 || isPrivateMemoryPinned()) {
+                maxPrivateSegmentCount++;
                 throw new IOException("Cannot allocate 1 MiB of direct memory; raise -XX:MaxDirectMemorySize");
             }
             // While many appends are pending, their replies free buffers, and an eviction would only split a transfer.
@@ -238,6 +238,14 @@ final class ClientMemory {
             maxPrivateSegmentCount = privatePool.segments.size();
             return false;
         }
+    }
+
+    /** Returns whether only refused small files use the full private pool, so that no wait would free a buffer. */
+    private boolean isPrivateMemoryPinned() {
+        return privatePool.segments.size() >= maxPrivateSegmentCount
+                && pendingAppendBytes == 0
+                && readBytes == 0
+                && holders.stream().allMatch(holder -> holder.getHeldBytes() == 0);
     }
 
     private boolean makeRoom(long sharedIdleNanos) {
