@@ -69,6 +69,9 @@ runs. The lack of any connection is now a failure once there has been one.
   returned only under the lock, or a late scan could delete another node's files.
 - Freed slots counted against `disk.size` no longer, but their space returned up to a second later. Counting them until
   then would refuse writes that fit, so a write near the cap returns the space first.
+- Recreating a removed directory takes about a second, and the test of a lone node passed until a loaded machine made its
+  staging fill within that time. Delaying refusals only while the directory was failed was not enough either, because
+  placement avoids the disks for 3 s after a failed write. Refusals now wait 10 s after a failure, at most once a minute.
 - Descending through arrays to their member disks would count mirror and parity writes as other jobs' I/O, so the descent
   stops above several disks. It was tested on a model of sysfs only: the test machine has no device mapper.
 

@@ -66,6 +66,7 @@ public final class Owner {
     private final FileReader reader;
     private final Relocator relocator;
     private final Repairer repairer;
+    private final DiskOutage diskOutage;
     private final SessionTable sessions;
     private final OwnerRecovery recovery;
     private final SpillService frontend;
@@ -75,6 +76,7 @@ public final class Owner {
 
     public Owner(NodeContext context, Capacity capacity, RequestTable requests, Membership membership) {
         this.context = context;
+        diskOutage = new DiskOutage(context);
         this.capacity = capacity;
         progress = new Trigger(context.environment.scheduler(), this::makeProgress);
         identity = new OwnerIdentity(context.environment.random());
@@ -147,6 +149,7 @@ public final class Owner {
         reader.onTick();
         redundancy.onTick();
         repairer.onTick();
+        diskOutage.updateState();
         updatePlacementRates();
         reserveDisksForTasks();
         makeProgress();
@@ -251,7 +254,10 @@ public final class Owner {
     private void onClusterFull(int slotBytes, int memberCount) {
         // Space may have been freed during the sweep.
         makeProgress();
-        if (flusher.getUnplaceableSlotBytes() >= slotBytes && !deletes.hasUnansweredDeletes()) {
+        diskOutage.updateState();
+        if (flusher.getUnplaceableSlotBytes() >= slotBytes
+                && !deletes.hasUnansweredDeletes()
+                && !diskOutage.isRecoveryExpected()) {
             appends.refuseBlockedAppends("No tier has room for a chunk of " + slotBytes
                     + " bytes with its parity, on this node or on the " + memberCount
                     + " other nodes that answered");

@@ -11,6 +11,7 @@ import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Polling;
 import io.spongepool.systemtests.history.TestNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ class HostNameTest {
                 SpillSession second = Tasks.openSession(cluster.getNode(2))) {
             List<SpillFile> files = List.of(writeFile(first, 1, FILE_BYTES), writeFile(second, 1, FILE_BYTES));
             for (LocalNode node : cluster.getNodes()) {
-                await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("LENT_BYTES") > 0);
+                spillUntilAdmitted(node, first, second);
             }
 
             // The node that has given up its name must not take it back while the other one is down.
@@ -70,7 +71,7 @@ class HostNameTest {
         try (LocalCluster cluster = builder.start();
                 SpillSession session = Tasks.openSession(cluster.getNode(3))) {
             verifyFile(writeFile(session, 1, FILE_BYTES), 1, FILE_BYTES);
-            await().atMost(Tasks.TIMEOUT).until(() -> cluster.getNode(1).getMetric("LENT_BYTES") > 0);
+            spillUntilAdmitted(cluster.getNode(1), session);
         }
     }
 
@@ -85,6 +86,19 @@ class HostNameTest {
             await().atMost(Duration.ofSeconds(30))
                     .until(() -> !node.getStatusJson().contains("cannot connect to this node"));
         }
+    }
+
+    /** One spill need not use every holder: placement avoids those that are slow at the time. */
+    private static void spillUntilAdmitted(LocalNode holder, SpillSession... sessions) throws IOException {
+        Polling.waitUntil(holder + " has stored a chunk for another node", Duration.ofMinutes(3), () -> {
+            for (SpillSession session : sessions) {
+                if (holder.getMetric("ADMITTED_BYTES_TOTAL") > 0) {
+                    return true;
+                }
+                writeFile(session, 2, FILE_BYTES).delete();
+            }
+            return false;
+        });
     }
 
     /** Each host maps its own name to {@code ownIpAddress}, unless that is empty. */
