@@ -50,6 +50,7 @@ class Request {
     /** Returns whether the request is sent again after a reconnection; otherwise it fails. */
     boolean isReplayable() {
         return type != MessageType.CREATE_SEGMENT
+                && type != MessageType.CONFIRM_SEGMENT
                 && type != MessageType.RELEASE_SEGMENT
                 && type != MessageType.ATTACH_SESSION
                 && type != MessageType.PING;

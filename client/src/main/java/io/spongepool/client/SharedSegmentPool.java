@@ -96,7 +96,11 @@ final class SharedSegmentPool extends SegmentPool {
 
     private void releaseIndex(int index) {
         usedIndexes.clear(index / 2);
-        Request request = new Request(MessageType.RELEASE_SEGMENT);
+        submitSegmentRequest(MessageType.RELEASE_SEGMENT, index);
+    }
+
+    private void submitSegmentRequest(MessageType type, int index) {
+        Request request = new Request(type);
         request.sharedOffset = index * ProtocolLimits.SEGMENT_BYTES;
         connection.submitRequest(request);
         connection.scheduleSend();
@@ -129,6 +133,7 @@ final class SharedSegmentPool extends SegmentPool {
             memory.cancelSharedReservation();
             if (mapping != null) {
                 memory.addSegment(new Segment(SharedSegmentPool.this, mapping, index));
+                submitSegmentRequest(MessageType.CONFIRM_SEGMENT, index);
             } else if (failure == null) {
                 unmappable = true;
                 releaseIndex(index);

@@ -151,6 +151,10 @@ final class ClientConnection implements ClientStream.Listener {
             case CREATE_SHARED_MEMORY ->
                 replies.sendError(request, ErrorCode.NO_SPACE, "Shared memory needs client protocol version 3");
             case CREATE_SEGMENT -> createSegment(request);
+            case CONFIRM_SEGMENT -> {
+                segments.confirmSegment(request);
+                replies.sendSuccess(request);
+            }
             case RELEASE_SEGMENT -> {
                 segments.releaseSegment(request);
                 replies.sendSuccess(request);

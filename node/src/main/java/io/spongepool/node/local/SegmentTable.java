@@ -42,8 +42,14 @@ final class SegmentTable {
             throw new ProtocolException(request.type() + " refers to segment " + request.getSegmentIndex()
                     + ", but the connection has none for that direction");
         }
-        segment.unlinkFile();
         return segment;
+    }
+
+    void confirmSegment(FrameHeader request) {
+        SharedSegment segment = segments.get(request.getSegmentIndex());
+        if (segment != null) {
+            segment.unlinkFile();
+        }
     }
 
     void releaseSegment(FrameHeader request) {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * event loop; its payloads may be used on any thread.
  *
  * <p>An unprivileged node cannot give a file to the task's user, and the JDK cannot receive a descriptor. So the file
- * has a random name in a directory that others cannot list, and is unlinked when the client first uses it.
+ * has a random name in a directory that others cannot list, and is unlinked once the client has mapped it.
  *
  * <p>The client can truncate a segment for appends, so the node reads it with {@code pread} and never maps it. A
  * segment for reads is read-only for the client.

@@ -85,6 +85,9 @@ class UnixUserTest {
             Process holder = startTask(FIRST_USER_ID, node, "hold");
             processes.add(holder);
             assertThat(holder.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("holding shared memory");
+            // Read-ahead may still be setting up a segment, which only its secret name protects until then.
+            await().untilAsserted(() ->
+                    assertThat(node.getMemoryDirectory().resolve("transfer")).isEmptyDirectory());
             for (Path root : List.of(node.getMemoryDirectory(), node.getDiskDirectory(), directory.resolve("tls"))) {
                 try (Stream<Path> paths = Files.walk(root)) {
                     assertThat(paths.toList())
