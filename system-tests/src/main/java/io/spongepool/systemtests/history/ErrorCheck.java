@@ -16,13 +16,16 @@ final class ErrorCheck {
 
     private final History history;
     private final Report report;
+    /** The task's session has timed out, after which all of its calls fail. */
+    private boolean sessionUnusable;
 
     ErrorCheck(History history, Report report) {
         this.history = history;
         this.report = report;
     }
 
-    void checkError(Interval call, String error, long fileCreateMillis) {
+    /** Checks one task's errors in order. Its file's bytes are unacknowledged since {@code unacknowledgedMillis}. */
+    void checkError(Interval call, String error, long fileCreateMillis, long unacknowledgedMillis) {
         List<Interval> faults = history.listNodeFaults().stream()
                 .filter(fault -> fault.hasOverlap(fileCreateMillis, call.getEndMillis()))
                 .toList();
@@ -36,10 +39,12 @@ final class ErrorCheck {
         switch (error.split(":", 2)[0]) {
             case "CapacityExceededException" -> {
                 rule = Report.Rule.P4;
-                permitted = isClusterFull(call);
+                permitted = isClusterFull(call, Math.min(unacknowledgedMillis, call.getStartMillis()));
             }
-            case "NodeUnavailableException" ->
-                permitted = ownerFaults.stream().anyMatch(fault -> isNodeUnresponsive(fault, call));
+            case "NodeUnavailableException" -> {
+                sessionUnusable |= ownerFaults.stream().anyMatch(fault -> isNodeUnresponsive(fault, call));
+                permitted = sessionUnusable;
+            }
             case "DataUnavailableException" ->
                 permitted = hasDoubleFault(faults, call.getNodeIndex())
                         || ownerFaults.stream().anyMatch(fault -> canLoseData(fault, call));
@@ -73,8 +78,8 @@ final class ErrorCheck {
                                         && first.getOverlapMillis(second.getStartMillis(), second.getEndMillis()) > 0));
     }
 
-    /** There is room if the owner, or two other machines, had disk space throughout the call. */
-    private boolean isClusterFull(Interval call) {
+    /** There is room if the owner, or two other machines, had disk space throughout the call. Appends are asynchronous, so the machines must have been reachable since {@code appendMillis}. */
+    private boolean isClusterFull(Interval call, long appendMillis) {
         Set<String> machinesWithRoom = new HashSet<>();
         boolean ownerFull = false;
         for (int nodeIndex : history.getSampledNodes()) {
@@ -86,16 +91,16 @@ final class ErrorCheck {
             boolean full = samples.stream().anyMatch(sample -> sample.getValue(metric) < MIN_FREE_BYTES);
             if (nodeIndex == call.getNodeIndex()) {
                 ownerFull = full;
-            } else if (!full && !samples.isEmpty() && isReachable(nodeIndex, call)) {
+            } else if (!full && !samples.isEmpty() && isReachable(nodeIndex, call, appendMillis)) {
                 machinesWithRoom.add(samples.get(0).machineId());
             }
         }
         return ownerFull && machinesWithRoom.size() < 2;
     }
 
-    private boolean isReachable(int nodeIndex, Interval call) {
+    private boolean isReachable(int nodeIndex, Interval call, long appendMillis) {
         return history.listNodeFaults().stream()
                 .noneMatch(fault -> (fault.getNodeIndex() == nodeIndex || fault.getNodeIndex() == call.getNodeIndex())
-                        && fault.hasOverlap(call.getStartMillis(), call.getEndMillis()));
+                        && fault.hasOverlap(appendMillis, call.getEndMillis()));
     }
 }

@@ -14,6 +14,8 @@ final class TaskCheck {
         final FileContent content;
         final long createMillis;
         long length;
+        /** The start of the first write since the last sync. */
+        long unacknowledgedMillis = Long.MAX_VALUE;
 
         FileModel(Event create) {
             content = new FileContent(create.actor(), create.extent().fileIndex());
@@ -52,12 +54,14 @@ final class TaskCheck {
                 continue;
             }
             if (result.phase() == Event.Phase.ERROR) {
-                errorCheck.checkError(call, result.detail(), file.createMillis);
+                errorCheck.checkError(call, result.detail(), file.createMillis, file.unacknowledgedMillis);
             }
             if (call.getOperation() == Operation.READ) {
                 checkRead(call, result, file);
             } else if (call.getOperation() == Operation.WRITE && result.phase() == Event.Phase.OK) {
                 applyWrite(call, file);
+            } else if (call.getOperation() == Operation.SYNC && result.phase() == Event.Phase.OK) {
+                file.unacknowledgedMillis = Long.MAX_VALUE;
             }
         }
         report.addCount("call_count", calls.size());
@@ -71,6 +75,7 @@ final class TaskCheck {
                     Report.Rule.EVIDENCE, call + " does not continue the file's content at offset " + file.length);
         }
         file.length += sent.length();
+        file.unacknowledgedMillis = Math.min(file.unacknowledgedMillis, call.getStartMillis());
         report.addCount("written_bytes", sent.length());
     }
 

@@ -109,6 +109,39 @@ class HistoryCheckerTest {
         assertViolations(rule);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,", "false, P1"})
+    void permitsErrorsAfterPauseOnlyInSessionThatHasTimedOut(boolean timedOut, Report.Rule rule) {
+        addFault(Event.Phase.BEGIN, Operation.PAUSE, 0, "machine-0");
+        nowMillis += 60_000;
+        if (timedOut) {
+            addRead(0, 0, "NodeUnavailableException");
+        }
+        addFault(Event.Phase.OK, Operation.PAUSE, 0, "machine-0");
+        addCall(Operation.CREATE, new Event.Extent(2, 0, 0, 0), Event.Extent.NONE, "NodeUnavailableException");
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,", "true, P4"})
+    void permitsRefusalAfterPartitionOnlyOfEarlierAppend(boolean acknowledged, Report.Rule rule) {
+        Event.Extent file = new Event.Extent(1, 0, 0, 0);
+        addSample(1, Map.of());
+        addSample(2, Map.of());
+        addFault(Event.Phase.BEGIN, Operation.PARTITION, 0, "machine-0");
+        nowMillis += 10_000;
+        addFault(Event.Phase.OK, Operation.PARTITION, 0, "machine-0");
+        if (acknowledged) {
+            addCall(Operation.SYNC, file, Event.Extent.NONE, "");
+        }
+        addSample(0, Map.of());
+        addSample(1, Map.of("DISK_LENDABLE_BYTES", GIB));
+        addSample(2, Map.of("DISK_LENDABLE_BYTES", GIB));
+        addCall(Operation.SYNC, file, Event.Extent.NONE, "CapacityExceededException: full");
+        nowMillis += 10_000;
+        assertViolations(rule);
+    }
+
     @Test
     void rejectsCallThatNeverReturns() {
         addEvent(Event.Phase.BEGIN, Operation.SYNC, 0, TASK, Event.Extent.NONE, "");
