@@ -83,3 +83,9 @@ wrong for the reason above: its 150 MiB stayed on tmpfs, readable, until the tas
 
 At a load average of 475, two of `LenderOverloadTest`'s 300 sessions hit the 5 s timeout of `open`. The unchanged test
 passed at a load of about 200.
+
+## The limit on a lender's resident memory
+
+`LenderOverloadTest` allowed a growth of 704 MiB, of which the pool was 512. The first replacement only subtracted the
+pool, which left 192 MiB, and failed: two runs grew by 148 and 194 MiB. It had no allowance for the buffers of gets. The
+limit is now 240 MiB: the documented 112 MiB for puts and gets, and 128 MiB for the JVM.
