@@ -108,7 +108,7 @@ public final class CachedSlots {
             entries.remove();
             evictingSlots.put(address, slot);
             evictingBytes.add(slot.bytes());
-            disk.evict(address, () -> finishEviction(evictingSlots, address, slot));
+            disk.evict(address, true, () -> finishEviction(evictingSlots, address, slot));
         }
     }
 

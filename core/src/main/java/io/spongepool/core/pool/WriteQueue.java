@@ -163,7 +163,7 @@ public final class WriteQueue {
                         address -> {
                             finishCopy(write);
                             if (write.kind().isWriteThrough()) {
-                                disk.evict(address, releaseTransitBytes);
+                                disk.evict(address, false, releaseTransitBytes);
                             }
                             write.callback().onSuccess(address);
                         },

@@ -38,8 +38,11 @@ public interface DiskStore extends ChunkStore {
     /** Like {@link #read}, for a slot that has not been evicted. It does not read ahead, or wait for other reads. */
     void readCached(long address, int offset, int length, Callback<Payload> callback);
 
-    /** Writes a slot to disk if necessary, and drops it from the page cache. The slot may be freed meanwhile. */
-    void evict(long address, Runnable onComplete);
+    /**
+     * Writes a slot to disk if necessary, and drops it from the page cache. The slot may be freed meanwhile. An {@code
+     * urgent} write takes most of the disk's time from reads and other jobs.
+     */
+    void evict(long address, boolean urgent, Runnable onComplete);
 
     /** Finds those of {@code addresses} that the kernel has dropped from the page cache. */
     void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback);

@@ -51,10 +51,11 @@ public record FileLockOwner(int userId, int processId) {
             boolean proven = (mode & (S_IFMT | GROUP_OTHER_WRITE)) == S_IFREG
                     && lock.getShort(TYPE_OFFSET) == F_WRLCK
                     && lock.getLong(START_OFFSET) == offset
-                    && lock.getLong(LENGTH_OFFSET) == 1;
+                    && lock.getLong(LENGTH_OFFSET) == 1
+                    // An open file description lock reports -1, and would evade the limits on a process.
+                    && lock.getInt(PID_OFFSET) >= 0;
             return proven
-                    ? new FileLockOwner(
-                            (Integer) requireNonNull(attributes.get("uid")), Math.max(0, lock.getInt(PID_OFFSET)))
+                    ? new FileLockOwner((Integer) requireNonNull(attributes.get("uid")), lock.getInt(PID_OFFSET))
                     : null;
         } finally {
             Libc.close(descriptor);

@@ -137,7 +137,7 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     }
 
     @Override
-    public void evict(long address, Runnable onComplete) {
+    public void evict(long address, boolean urgent, Runnable onComplete) {
         Violation.check(
                 getSlot(address).capacity > 0 && !evictions.containsKey(address),
                 "Accounting: slot {0} is evicted twice",

@@ -183,10 +183,10 @@ public final class CachedDiskStore implements DiskStore, AutoCloseable {
     }
 
     @Override
-    public void evict(long address, Runnable onComplete) {
+    public void evict(long address, boolean urgent, Runnable onComplete) {
         DiskAddress slot = DiskAddress.decode(address);
         DiskSegment segment = getSegment(slot);
-        getVolume(segment).writeBack.evictSlot(segment, slot, () -> core.execute(onComplete));
+        getVolume(segment).writeBack.evictSlot(segment, slot, urgent, () -> core.execute(onComplete));
     }
 
     @Override

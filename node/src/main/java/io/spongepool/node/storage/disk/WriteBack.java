@@ -27,8 +27,8 @@ final class WriteBack {
     /** A batch of this duration spends 4% of it on a hard disk's seek. */
     private static final long BATCH_MILLIS = 200;
 
-    /** A disk divides its time by queued bytes, so a long batch keeps reads and other jobs from delaying an eviction. */
-    private static final long EVICTION_BATCH_MILLIS = 3000;
+    /** A disk divides its time by queued bytes, so a long batch keeps reads and other jobs from delaying a reclaim. */
+    private static final long URGENT_BATCH_MILLIS = 3000;
 
     private static final int MIN_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_BYTES = 64 << 20;
@@ -42,6 +42,7 @@ final class WriteBack {
         final NavigableMap<Integer, DiskAddress> slots = new TreeMap<>();
         final NavigableMap<Integer, Runnable> evictions = new TreeMap<>();
         long bytes;
+        boolean urgent;
 
         DirtySegment(DiskSegment segment) {
             this.segment = segment;
@@ -103,13 +104,13 @@ final class WriteBack {
     }
 
     /** Drops a slot from the page cache once it is on disk. {@code onComplete} runs on another thread. */
-    synchronized void evictSlot(DiskSegment segment, DiskAddress slot, Runnable onComplete) {
+    synchronized void evictSlot(DiskSegment segment, DiskAddress slot, boolean urgent, Runnable onComplete) {
         DirtySegment dirty = dirtySegments.get(segment);
         if (dirty == null || !dirty.slots.containsKey(slot.offset())) {
             if (segment.inherited) {
                 reserveBytes(slot.length());
                 addSlot(segment, slot);
-                evictSlot(segment, slot, onComplete);
+                evictSlot(segment, slot, urgent, onComplete);
             } else {
                 dropSlot(segment, slot, onComplete);
             }
@@ -119,6 +120,7 @@ final class WriteBack {
             first.run();
             second.run();
         });
+        dirty.urgent |= urgent;
         evictingSegments.add(dirty);
         startIfNeeded();
     }
@@ -165,7 +167,7 @@ final class WriteBack {
         long batchMillis = BATCH_MILLIS;
         if (evictingSegments.remove(dirty)) {
             evictingSegments.add(dirty);
-            batchMillis = EVICTION_BATCH_MILLIS;
+            batchMillis = dirty.urgent ? URGENT_BATCH_MILLIS : BATCH_MILLIS;
             startOffset = dirty.evictions.firstKey();
         }
         long batchBytes = Math.max(
@@ -256,6 +258,7 @@ final class WriteBack {
         Runnable eviction = dirty.evictions.remove(slot.offset());
         if (dirty.evictions.isEmpty()) {
             evictingSegments.remove(dirty);
+            dirty.urgent = false;
         }
         if (dirty.slots.isEmpty()) {
             dirtySegments.remove(dirty.segment);

@@ -450,7 +450,7 @@ class CachedDiskStoreTest {
     }
 
     private void evictChunk(Chunk chunk) {
-        driver.<Boolean>startCall(callback -> store.evict(chunk.address(), () -> callback.onSuccess(true)))
+        driver.<Boolean>startCall(callback -> store.evict(chunk.address(), true, () -> callback.onSuccess(true)))
                 .join();
     }
 
