@@ -21,7 +21,7 @@ final class RegionPool {
     private static final long MAX_IDLE_BYTES = 256L << 20;
     private static final int PAGE_BYTES = 4096;
 
-    /** A region returns to the stripe of the thread that acquired it, whose CPU cache is likely to hold it. */
+    /** A region returns to the stripe of the thread that mapped it, whose CPU cache is likely to hold it. */
     private static final int STRIPE_COUNT = 32;
 
     private static final AtomicInteger THREAD_COUNT = new AtomicInteger();
@@ -47,6 +47,11 @@ final class RegionPool {
             sizeClass = sizeClasses.computeIfAbsent(key, unused -> new SizeClass(regionBytes));
         }
         Region region = sizeClass.pollNewest();
+        // Otherwise each thread would keep its own peak.
+        for (int offset = 1; region == null && offset < STRIPE_COUNT; offset++) {
+            SizeClass other = sizeClasses.get(key - key % STRIPE_COUNT + (key + offset) % STRIPE_COUNT);
+            region = other == null ? null : other.pollNewest();
+        }
         if (region == null) {
             region = new Region(sizeClass);
         }
