@@ -84,8 +84,7 @@ public final class NodeSampler implements Callable<Integer> {
         long startMillis = System.currentTimeMillis();
         Properties status = parseProperties(Files.readString(process.resolve("status")));
         values.put(Sample.ANONYMOUS_BYTES, parseStatusField(status, "RssAnon") << 10);
-        observedProcess = process;
-        observationMillis = startMillis;
+
         values.put(Sample.PEAK_RESIDENT_BYTES, parseStatusField(status, "VmHWM") << 10);
         values.put(Sample.THREADS, parseStatusField(status, "Threads"));
         try (Stream<Path> descriptors = Files.list(process.resolve("fd"))) {
@@ -98,6 +97,9 @@ public final class NodeSampler implements Callable<Integer> {
         values.put(Sample.DISK_BYTES, Commands.measureAllocatedBytes(diskDirectories));
         values.put(Sample.CACHED_BYTES, PageCacheMeter.measureCachedBytes(diskDirectories));
         values.putAll(LocalNode.fetchMetrics(Path.of(getSetting(config, "node.socket"))));
+        // Only now, since the id in a dead node's pid file can belong to another process.
+        observedProcess = process;
+        observationMillis = startMillis;
         Sample sample = new Sample(
                 System.currentTimeMillis(), config.getProperty("machine.id", "machine-" + nodeIndex), values);
         try (HistoryWriter writer = new HistoryWriter(historyDirectory, "node-" + nodeIndex)) {

@@ -14,8 +14,6 @@ class LenderOverloadTest extends FaultTestBase {
     private static final int OWNER_COUNT = 10;
     private static final long POOL_BYTES = 512 * MIB;
     private static final long INBOUND_BUFFER_BYTES = 64 * MIB;
-    /** The bound in docs/memory.md. The pool is page cache, and no part of the resident memory. */
-    private static final long PUT_AND_GET_BUFFER_BYTES = INBOUND_BUFFER_BYTES * 7 / 4;
 
     /** All owners share one machine and have no pool or disk, so each chunk is mirrored on the only two lenders. */
     @Tag("long")
@@ -47,6 +45,6 @@ class LenderOverloadTest extends FaultTestBase {
 
         long growthBytes = cluster.recordSample(0).getValue(Sample.PEAK_RESIDENT_BYTES) - idleBytes;
         recordMeasurement("peak_resident_growth_bytes", growthBytes);
-        assertThat(growthBytes).isLessThanOrEqualTo(PUT_AND_GET_BUFFER_BYTES + CleanupCheck.PROCESS_GROWTH_BYTES);
+        assertThat(growthBytes).isLessThanOrEqualTo(INBOUND_BUFFER_BYTES + CleanupCheck.PROCESS_GROWTH_BYTES);
     }
 }
