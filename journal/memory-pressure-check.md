@@ -89,3 +89,12 @@ passed at a load of about 200.
 `LenderOverloadTest` allowed a growth of 704 MiB, of which the pool was 512. The first replacement only subtracted the
 pool, which left 192 MiB, and failed: two runs grew by 148 and 194 MiB. It had no allowance for the buffers of gets. The
 limit is now 240 MiB: the documented 112 MiB for puts and gets, and 128 MiB for the JVM.
+
+## Two failures that only a quiet machine showed
+
+- **Lost data.** A holder's disk died while its written chunks were still cached. The scrub read them from the cache and
+  found them intact, so no stripe counted as degraded. They vanished with the mount, and a later crash failed four reads
+  in `repairsChunksOfFailedHolderDirectory`. The scrub now reports every copy in a failed directory for repair.
+- The kernel killed an owner in a 1 GiB cgroup, with no page cache left. Its 150 MiB of anonymous memory and 154 MiB of
+  tmpfs did not fit beside 680 MiB and the growing JVM, so the test's premise was false. That case now has 1,536 MiB and
+  grows by 1,000 MiB; the row for it above is from the smaller size.

@@ -71,6 +71,8 @@ final class DiskScrubber {
                 Callback.of(
                         data -> {
                             copy.state = HeldCopy.State.STORED;
+                            // The bytes may have come from the page cache, which the kernel can drop at any time.
+                            copy.writeBackFailed |= context.environment.disk().isInFailedDirectory(copy.address);
                             data.release();
                             proceed.run();
                         },

@@ -50,6 +50,9 @@ public interface DiskStore extends ChunkStore {
     /** Returns whether a restored slot is in the page cache. It blocks. */
     boolean isCached(long address);
 
+    /** Returns whether a slot's directory has failed. Reads from the page cache may still succeed. */
+    boolean isInFailedDirectory(long address);
+
     /**
      * Sets the unwritten bytes above which the store writes slots to disk, and the page cache that it may fill ahead of
      * readers.

@@ -159,6 +159,12 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
         node.process.scheduleWork(() -> callback.accept(evicted));
     }
 
+    /** A failing disk of this model also fails reads of cached slots, so the scrub finds them by reading. */
+    @Override
+    public boolean isInFailedDirectory(long address) {
+        return false;
+    }
+
     @Override
     public boolean isCached(long address) {
         return cachedAddresses.contains(address);

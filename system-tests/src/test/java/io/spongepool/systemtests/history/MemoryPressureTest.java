@@ -22,26 +22,29 @@ import org.junit.jupiter.params.provider.ValueSource;
  * process fits beside the node's JVM, but not beside its pool.
  */
 class MemoryPressureTest extends FaultTestBase {
-    private static final long CGROUP_BYTES = 1024 * MIB;
-    private static final long GROWTH_BYTES = 680 * MIB;
     private static final long DISK_BYTES_PER_SECOND = 50 * MIB;
     private static final String UNLIMITED_RATE = "1t";
 
     private final Map<Integer, MemoryCgroup> cgroups = new HashMap<>();
     private final Map<Integer, TestDisk> disks = new HashMap<>();
+    private long cgroupBytes = 1024 * MIB;
+    private long growthBytes = 680 * MIB;
 
     @Test
     void survivesGrowthOnTwoLendersAtOnce() throws Exception {
         fillLenders(LENDER, OTHER_LENDER);
         startGrowth(UNLIMITED_RATE);
         waitForGrowth();
-        waitForMetric(LENDER, "POOL_LIMIT_BYTES", CGROUP_BYTES / 2);
+        waitForMetric(LENDER, "POOL_LIMIT_BYTES", cgroupBytes / 2);
     }
 
     @Test
     void survivesGrowthOnOwnerWithFullDisk() throws Exception {
+        // An owner also has about 150 MiB of staging and client buffers on tmpfs.
+        cgroupBytes = 1536 * MIB;
+        growthBytes = 1000 * MIB;
         startCluster(limitNodes(OWNER).setting(OWNER, "placement.strict-tier-order", "true"));
-        cluster.startLoad(OWNER, "--data=512m").waitUntilReady();
+        cluster.startLoad(OWNER, "--data=1g").waitUntilReady();
         waitForPageCache(OWNER);
         disks.get(OWNER).fillFreeSpace();
         startGrowth(UNLIMITED_RATE);
@@ -102,12 +105,12 @@ class MemoryPressureTest extends FaultTestBase {
     void returnsMemoryForStartingContainer() throws Exception {
         fillLenders(LENDER);
         try (AdminClient admin = AdminClient.open(cluster.getNode(LENDER).getSocket())) {
-            admin.reserveMemory("container_1", GROWTH_BYTES);
+            admin.reserveMemory("container_1", growthBytes);
         }
         RecordedCluster.waitUntil(
                 "the reserved memory is free",
                 Duration.ofSeconds(30),
-                () -> cluster.recordSample(LENDER).getValue(Sample.CACHED_BYTES) < CGROUP_BYTES - GROWTH_BYTES);
+                () -> cluster.recordSample(LENDER).getValue(Sample.CACHED_BYTES) < cgroupBytes - growthBytes);
     }
 
     /** Gives each of the nodes a memory cgroup and a disk of its own. */
@@ -117,7 +120,7 @@ class MemoryPressureTest extends FaultTestBase {
         for (int nodeIndex : nodeIndexes) {
             MemoryCgroup cgroup =
                     registerResource(MemoryCgroup.tryCreate().orElseGet(() -> abort("Needs root and cgroup v1")));
-            cgroup.setLimit(CGROUP_BYTES);
+            cgroup.setLimit(cgroupBytes);
             TestDisk disk = registerResource(new TestDisk(directory.resolve("mount-" + nodeIndex), "3G"));
             disk.setWriteRate(DISK_BYTES_PER_SECOND);
             builder.commandPrefix(nodeIndex, cgroup.getCommandPrefix())
@@ -145,13 +148,13 @@ class MemoryPressureTest extends FaultTestBase {
         RecordedCluster.waitUntil(
                 "the pool of node " + nodeIndex + " leaves no room for the growing process",
                 Duration.ofMinutes(2),
-                () -> cluster.recordSample(nodeIndex).getValue(Sample.CACHED_BYTES) > CGROUP_BYTES - GROWTH_BYTES);
+                () -> cluster.recordSample(nodeIndex).getValue(Sample.CACHED_BYTES) > cgroupBytes - growthBytes);
     }
 
     private void startGrowth(String rate) throws IOException {
         for (Map.Entry<Integer, MemoryCgroup> entry : cgroups.entrySet()) {
             cluster.startGrowth(
-                    entry.getValue().getCommandPrefix(), entry.getKey(), "--size=" + GROWTH_BYTES, "--rate=" + rate);
+                    entry.getValue().getCommandPrefix(), entry.getKey(), "--size=" + growthBytes, "--rate=" + rate);
         }
     }
 

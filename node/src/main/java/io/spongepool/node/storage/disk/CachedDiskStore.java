@@ -206,6 +206,11 @@ public final class CachedDiskStore implements DiskStore, AutoCloseable {
     }
 
     @Override
+    public boolean isInFailedDirectory(long address) {
+        return listFailedDirectories().contains(getSegment(DiskAddress.decode(address)).directory.path);
+    }
+
+    @Override
     public boolean isCached(long address) {
         DiskAddress slot = DiskAddress.decode(address);
         return listEvictedSlots(getSegment(slot), List.of(slot)).isEmpty();
