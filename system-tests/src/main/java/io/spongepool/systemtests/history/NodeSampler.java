@@ -98,6 +98,7 @@ public final class NodeSampler implements Callable<Integer> {
         values.put(Sample.CACHED_BYTES, PageCacheMeter.measureCachedBytes(diskDirectories));
         values.putAll(LocalNode.fetchMetrics(Path.of(getSetting(config, "node.socket"))));
         // Only now, since the id in a dead node's pid file can belong to another process.
+        // Only a reply shows that the process id in the file is not stale and reused.
         observedProcess = process;
         observationMillis = startMillis;
         Sample sample = new Sample(
