@@ -175,10 +175,7 @@ class PeerNetworkTest {
             stream[Preamble.BYTES - 1] = 1;
             socket.getOutputStream().write(stream);
             assertThat(socket.getInputStream().readNBytes(4)).asString().isEqualTo("SPNP");
-            // On an outbound connection, the mock's hello names another address than the dialed one.
-            if (inbound) {
-                assertThat(consumePayload(member.takeDelivery().message())).isEqualTo(content);
-            }
+            assertThat(consumePayload(member.takeDelivery().message())).isEqualTo(content);
         }
     }
 
