@@ -88,7 +88,8 @@ passed at a load of about 200.
 
 `LenderOverloadTest` allowed a growth of 704 MiB, of which the pool was 512. The first replacement only subtracted the
 pool, which left 192 MiB, and failed: two runs grew by 148 and 194 MiB. It had no allowance for the buffers of gets. The
-limit is now 240 MiB: the documented 112 MiB for puts and gets, and 128 MiB for the JVM.
+limit was raised to 240 MiB, which hid the real cause: the pool of receive buffers kept too many idle regions. With that
+fixed the growth is 70 to 80 MiB, and the limit is 192 MiB again.
 
 ## Two failures that only a quiet machine showed
 

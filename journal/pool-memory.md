@@ -75,4 +75,27 @@ In `lenders-grow-together` (cgroup v1, 500 MiB/s) the two processes were 0.1 and
 
 `reclaim-small`, variant `all-busy`, first took over 290 s. Once the clean chunks were dropped, 27 tasks read them from the
 lenders' disks, another job read too, and a FIFO queue gave the write-back's batch of 200 ms a small share. The measured rate
-then fell, which shrank the batch further. A batch now lasts 3 s while an eviction waits.
+then fell, which shrank the batch further. The fix is a batch of 3 s.
+
+Giving every eviction such a batch slowed the half-size `peak` from 93.2, 92.2 and 90.3 s to 97.5, 98.2 and 99.3 s. So only
+the evictions of a reclaim get it. With that, one run each at 1/40 of the rates on an 8-core VM:
+
+| Variant | Memory returned after |
+|---|---|
+| One lender | 24 s; eviction starts after 0.19 s |
+| All lenders | 72 s |
+| All lenders, busy disks | 133 s, which misses P3's 120 s. The longest call took 190 s |
+
+A `disk.backing-time` of 40 s gave 131 to 145 s in the last variant, so the default stays at 50 s. The lender's own task was
+14 to 46% slower than without a reclaim.
+
+## Against the release, at half size
+
+One 8-core VM, half the workers and half the rates. Slowest 1% and, in brackets, mean, in seconds.
+
+| Scenario | Local files | 0.1.0 | Page cache with clean copies |
+|---|---|---|---|
+| `peak` | 217.3 (155.6) | 135.1 (101.7) | 93.2, 92.2, 90.3 (76.5, 72.5, 73.4) |
+| `busy-peak` | 356.1 (255.9) | Not run | 245.8 (186.7) |
+
+In `busy-peak` the other jobs lost 2,394 s in all and at most 125 s, against 2,799 s and 272 s beside local files.
