@@ -99,3 +99,20 @@ One 8-core VM, half the workers and half the rates. Slowest 1% and, in brackets,
 | `busy-peak` | 356.1 (255.9) | Not run | 245.8 (186.7) |
 
 In `busy-peak` the other jobs lost 2,394 s in all and at most 125 s, against 2,799 s and 272 s beside local files.
+
+## Against the release, at the benchmark's size
+
+1869e75 and f9ca235 in turn on one quiet 32-core VM, three runs each. Median and range in seconds.
+
+| Scenario | 1869e75 | f9ca235 | Ratio |
+|---|---|---|---|
+| `peak`, slowest | 63.8 (63.7 to 68.8) | 46.2 (45.8 to 46.8) | 1.38 |
+| `peak`, mean | 45.6 (45.3 to 50.8) | 35.7 (35.7 to 36.3) | 1.28 |
+| `herd`, slowest | 10.7 (9.6 to 10.9) | 9.8 (9.6 to 10.0) | Within the release's range |
+| `herd`, mean | 3.66 (3.01 to 3.69) | 2.51 (2.49 to 2.58) | 1.46 |
+
+In `peak` the disks now write 16.2 GiB and read 5.4 GiB with 40,000 seeks, against 11.9 and 10.9 GiB with 96,000. In `herd` they
+write 2.5 GiB against 0.4 GiB, which is the price of memory that the kernel can take back.
+
+The release's figures in [the testbed's journal](testbed.md) came from overloaded machines: `peak` took 83 to 104 s there. They
+would overstate the gain, so the scenarios that ran only on the new code have no comparison with the release.
