@@ -2,6 +2,7 @@ package io.spongepool.systemtests.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
 import io.spongepool.protocol.Tier;
@@ -163,10 +164,15 @@ class StorageFaultTest extends FaultTestBase {
     private void corruptTier(Tier tier) throws Exception {
         int nodeIndex = errorsExpected ? OWNER : LENDER;
         // The node has chunks in only one tier, because both are in the same files.
-        startCluster(
-                tier == Tier.LOCAL_MEMORY || tier == Tier.REMOTE_MEMORY
-                        ? createBuilder().setting(nodeIndex, "memory.size", "1g")
-                        : createBuilder().setting(nodeIndex, "memory.size", "0"));
+        boolean inMemory = tier == Tier.LOCAL_MEMORY || tier == Tier.REMOTE_MEMORY;
+        ClusterBuilder builder = createBuilder().setting(nodeIndex, "memory.size", inMemory ? "1g" : "0");
+        if (tier == Tier.LOCAL_DISK) {
+            // No node lends: an owner avoids a local disk that other tests keep busy, and clean copies hide corruption.
+            for (int index = 0; index < NODE_COUNT; index++) {
+                builder.setting(index, "memory.size", "0").setting(index, "disk.size", index < OWNER ? "0" : "1g");
+            }
+        }
+        startCluster(builder);
         startLoads("--data=256m");
         PayloadCorruptor corruptor = new PayloadCorruptor(
                 ownerLoad.name() + ".0",
