@@ -116,3 +116,6 @@ write 2.5 GiB against 0.4 GiB, which is the price of memory that the kernel can 
 
 The release's figures in [the testbed's journal](testbed.md) came from overloaded machines: `peak` took 83 to 104 s there. They
 would overstate the gain, so the scenarios that ran only on the new code have no comparison with the release.
+
+Three more runs of `peak` on a1e8534 took 46.4, 45.6 and 44.4 s. The baseline commit 0c5f076 could not be timed: today's
+benchmark stops at once with a usage error from that commit's `spongepool cluster` command.

@@ -60,7 +60,8 @@ class DiskConditionTest {
             verifyFile(file, 1, FILE_BYTES);
 
             await().atMost(Tasks.TIMEOUT).ignoreExceptions().untilAsserted(() -> runShell("umount mount"));
-            runShell("e2fsck -p image || [ $? = 1 ]; mount -o loop image mount");
+            // A copy, because a parallel test's mount namespace can keep the read-only superblock of the image alive.
+            runShell("cp image repaired; e2fsck -p repaired || [ $? = 1 ]; mount -o loop repaired mount");
             waitForStatus(node, FAILURE_TEXT, false);
             verifyFile(file, 1, FILE_BYTES);
             verifyFile(writeFile(session, 2, FILE_BYTES), 2, FILE_BYTES);
