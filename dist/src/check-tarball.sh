@@ -14,5 +14,5 @@ chmod u+w lib/node-*.jsa
 truncate --size=5M lib/node-*.jsa
 SPONGEPOOL_JAVA_OPTS=--dry-run bin/spongepool node
 bin/spongepool archive-classes
-bin/spongepool report "$log_directory" --top 1 --html report.html
+bin/spongepool report "$log_directory"/{mapreduce,spark} --top 1 --html report.html
 timeout 900 bin/spongepool demo
