@@ -167,13 +167,14 @@ class StorageFaultTest extends FaultTestBase {
         boolean inMemory = tier == Tier.LOCAL_MEMORY || tier == Tier.REMOTE_MEMORY;
         ClusterBuilder builder = createBuilder().setting(nodeIndex, "memory.size", inMemory ? "1g" : "0");
         if (tier == Tier.LOCAL_DISK) {
-            // No node lends: an owner avoids a local disk that other tests keep busy, and clean copies hide corruption.
-            for (int index = 0; index < NODE_COUNT; index++) {
-                builder.setting(index, "memory.size", "0").setting(index, "disk.size", index < OWNER ? "0" : "1g");
-            }
+            // Otherwise the planner may prefer remote disks, and leave the owner's disk to the other owner.
+            builder.setting(OWNER, "placement.strict-tier-order", "true").setting(OWNER, "disk.max-lend-percent", "0");
         }
         startCluster(builder);
         startLoads("--data=256m");
+        if (tier == Tier.LOCAL_DISK) {
+            waitForMetric(OWNER, "STORED_LOCAL_DISK_BYTES", 4 * MIB);
+        }
         PayloadCorruptor corruptor = new PayloadCorruptor(
                 ownerLoad.name() + ".0",
                 ownerLoad.name() + ".1",
