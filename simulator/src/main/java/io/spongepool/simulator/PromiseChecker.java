@@ -68,15 +68,10 @@ final class PromiseChecker {
                 || nodes.stream().limit(owner.settings.getSeeds().size()).anyMatch(isFaulty)) {
             return;
         }
-        // A node keeps room for the repair of its own stripes, on top of this.
         long requiredBytes = 2L * owner.settings.getChunkBytes();
         List<SimulatedNode> withSpace = nodes.stream()
                 .filter(isFaulty.negate())
-                .filter(node -> node.disk.getAvailableBytes()
-                                >= requiredBytes
-                                        + node.getStatus().get(Metric.DEGRADED_STRIPES)
-                                                * 2
-                                                * owner.settings.getChunkBytes()
+                .filter(node -> node.disk.getAvailableBytes() >= requiredBytes
                         && now - node.disk.getLastFreeNanos() > STALENESS_NANOS)
                 .toList();
         Violation.check(

@@ -59,8 +59,8 @@ final class Admission {
                 reclaimer.getAdmissionLimitBytes(),
                 getMemoryFreeBytes(diskFreeBytes),
                 writeQueue.getBurstBytes(true),
-                diskFreeBytes,
-                capacity.isDiskBusy()
+                isSpaceReserved() ? context.settings.getChunkBytes() : diskFreeBytes,
+                capacity.isDiskBusy() || isSpaceReserved()
                         ? Load.DISK_BUSY
                         : (int) Math.min(Load.DISK_BUSY - 1, getWaitNanos(false) / Durations.MILLISECOND),
                 getWindowBytes(),
@@ -132,7 +132,7 @@ final class Admission {
         boolean inMemory = put.target() != PutTarget.DISK;
         long diskFreeBytes = getDiskFreeBytes();
         if ((inMemory ? getMemoryFreeBytes(diskFreeBytes) : diskFreeBytes) < slotBytes) {
-            return PutResult.FULL;
+            return isSpaceReserved() ? PutResult.BUSY : PutResult.FULL;
         }
         // A quarter of the inbound buffer stays free for puts that need not wait.
         long waitNanos = getWaitNanos(inMemory);
@@ -172,11 +172,18 @@ final class Admission {
     }
 
     private long getDiskFreeBytes() {
+        return canHoldChunk() ? capacity.getLendableDiskBytes() : 0;
+    }
+
+    /** Space that a repair may leave over is reported as busy, so that no owner refuses an append meanwhile. */
+    private boolean isSpaceReserved() {
+        return capacity.isSpaceReservedForRepair() && canHoldChunk();
+    }
+
+    private boolean canHoldChunk() {
         return !reclaimer.isDraining()
-                        && context.metadata.canHoldChunk()
-                        && context.environment.metadataLog().canGrow()
-                ? capacity.getLendableDiskBytes()
-                : 0;
+                && context.metadata.canHoldChunk()
+                && context.environment.metadataLog().canGrow();
     }
 
     private long getWaitNanos(boolean inMemory) {

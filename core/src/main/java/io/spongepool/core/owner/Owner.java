@@ -256,6 +256,7 @@ public final class Owner {
         makeProgress();
         diskOutage.updateState();
         if (flusher.getUnplaceableSlotBytes() >= slotBytes
+                && !capacity.isSpaceReservedForRepair()
                 && !deletes.hasUnansweredDeletes()
                 && !diskOutage.isRecoveryExpected()) {
             appends.refuseBlockedAppends("No tier has room for a chunk of " + slotBytes

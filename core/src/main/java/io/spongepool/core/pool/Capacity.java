@@ -112,6 +112,12 @@ public final class Capacity {
         return subtractQueuedBytes(disk.getAvailableBytes());
     }
 
+    /** Returns whether only the repair reserve keeps out a new chunk, which then waits for the repair to end. */
+    public boolean isSpaceReservedForRepair() {
+        int chunkBytes = context.settings.getChunkBytes();
+        return getDiskFreeBytes() < chunkBytes && getRepairDiskBytes() >= chunkBytes;
+    }
+
     /** Withholds disk space from new chunks. This node's disks can take a member of any of its stripes. */
     public void setRepairReserve(long bytes) {
         repairReserveBytes = bytes;

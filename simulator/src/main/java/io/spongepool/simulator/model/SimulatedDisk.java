@@ -40,15 +40,25 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     private final Set<Long> cachedAddresses = new LinkedHashSet<>();
     /** The cached copies of other nodes' chunks that are meant to stay in memory. */
     private final Set<Long> lentAddresses = new HashSet<>();
+    /** All copies of other nodes' chunks. */
+    private final Set<Long> heldAddresses = new HashSet<>();
+
+    /** The lent slots whose eviction has not been reported to the current process. */
+    private final Set<Long> reportedLentAddresses = new HashSet<>();
+
     /** The time of each unwritten slot's write, oldest first. */
     private final Map<Long, Long> dirtyNanos = new LinkedHashMap<>();
 
     private final Map<Long, Runnable> evictions = new LinkedHashMap<>();
+    /** The slots for which an eviction has ever been requested. */
+    private final Set<Long> evictedAddresses = new HashSet<>();
+
     private final Queue<Read> reads = new ArrayDeque<>();
     private @Nullable Listener listener;
     private long thresholdBytes = Long.MAX_VALUE;
     private long unwrittenBytes;
     private long lentBytes;
+    private long reportedLentBytes;
     private long transferredBytes;
     private boolean reading;
     private boolean writingBack;
@@ -62,6 +72,10 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     public long getLentBytes() {
         return lentBytes;
+    }
+
+    long getReportedLentBytes() {
+        return reportedLentBytes;
     }
 
     /** Returns the bytes that the device has read and written. */
@@ -80,9 +94,28 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     /** Counts a slot as lent memory, unless it is on its way to the disk. */
     void markHeld(long address) {
-        if (cachedAddresses.contains(address) && !evictions.containsKey(address) && lentAddresses.add(address)) {
-            lentBytes += getSlot(address).capacity;
+        if (heldAddresses.add(address) && !evictedAddresses.contains(address)) {
+            setReportedAsLent(address, true);
+            if (cachedAddresses.contains(address) && lentAddresses.add(address)) {
+                lentBytes += getSlot(address).capacity;
+            }
         }
+    }
+
+    private void setReportedAsLent(long address, boolean lent) {
+        if (lent ? reportedLentAddresses.add(address) : reportedLentAddresses.remove(address)) {
+            reportedLentBytes += (lent ? 1L : -1L) * getSlot(address).capacity;
+        }
+    }
+
+    /** Returns an action that notes a reported eviction, unless the slot has been freed by then. */
+    private Runnable createEvictionReport(long address) {
+        Slot slot = getSlot(address);
+        return () -> {
+            if (heldAddresses.contains(address) && getSlot(address).equals(slot)) {
+                setReportedAsLent(address, false);
+            }
+        };
     }
 
     @Override
@@ -144,7 +177,14 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
                 address);
         node.lastEvictionNanos = node.queue.getNanos();
         SimulatedProcess process = node.process;
-        evictions.put(address, () -> process.scheduleWork(onComplete));
+        Runnable report = createEvictionReport(address);
+        evictedAddresses.add(address);
+        evictions.put(
+                address,
+                () -> process.scheduleWork(() -> {
+                    report.run();
+                    onComplete.run();
+                }));
         if (dirtyNanos.containsKey(address)) {
             startWriteBack();
         } else {
@@ -154,9 +194,15 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     @Override
     public void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback) {
-        List<Long> evicted =
-                addresses.stream().filter(address -> !isCached(address)).toList();
-        node.process.scheduleWork(() -> callback.accept(evicted));
+        List<Long> evicted = addresses.stream()
+                .filter(address -> !cachedAddresses.contains(address))
+                .toList();
+        List<Runnable> reports =
+                evicted.stream().map(this::createEvictionReport).toList();
+        node.process.scheduleWork(() -> {
+            reports.forEach(Runnable::run);
+            callback.accept(evicted);
+        });
     }
 
     /** A failing disk of this model also fails reads of cached slots, so the scrub finds them by reading. */
@@ -167,6 +213,7 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     @Override
     public boolean isCached(long address) {
+        setReportedAsLent(address, heldAddresses.contains(address) && cachedAddresses.contains(address));
         return cachedAddresses.contains(address);
     }
 
@@ -215,6 +262,9 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     void removeSlot(long address) {
         markClean(address);
         dropSlot(address);
+        setReportedAsLent(address, false);
+        heldAddresses.remove(address);
+        evictedAddresses.remove(address);
         super.removeSlot(address);
     }
 

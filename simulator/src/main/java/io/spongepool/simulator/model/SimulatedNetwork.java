@@ -35,6 +35,9 @@ public final class SimulatedNetwork {
         if (message instanceof PeerMessage.Delete delete) {
             delete.sequences().forEach(sequence -> sender.log.onDeleteSent(address, sequence));
         }
+        if (message instanceof PeerMessage.PutReply reply) {
+            sender.audit.onPutAnswered(receiver, reply.requestId());
+        }
         Content content = consumePayload(message);
         if (content != null && message instanceof PeerMessage.Put put) {
             receiver.audit.onPutSent(sender, put.sequence(), content);
@@ -73,12 +76,17 @@ public final class SimulatedNetwork {
     private static void deliverMessage(
             SimulatedNode sender, SimulatedNode receiver, PeerMessage message, @Nullable Content content) {
         if (receiver.process.isAlive()) {
-            receiver.execute(core -> core.getPeerListener()
-                    .onMessage(
-                            sender.info,
-                            content == null
-                                    ? message
-                                    : replacePayload(message, receiver.process.createPayload(content))));
+            receiver.execute(core -> {
+                if (content != null && message instanceof PeerMessage.Put put) {
+                    receiver.audit.onPutReceived(sender, put.requestId(), content.length());
+                }
+                core.getPeerListener()
+                        .onMessage(
+                                sender.info,
+                                content == null
+                                        ? message
+                                        : replacePayload(message, receiver.process.createPayload(content)));
+            });
         } else if (!receiver.poweredOff) {
             sender.execute(core -> core.getPeerListener().onDisconnect(receiver.info.address()));
         }

@@ -89,6 +89,7 @@ public final class SimulatedNode implements EventLog {
 
     public void start() {
         process = new SimulatedProcess(this);
+        audit.onRestart();
         core = new NodeCore(
                 info,
                 settings,

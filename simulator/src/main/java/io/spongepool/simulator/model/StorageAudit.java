@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.status.Metric;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,12 +16,16 @@ import java.util.Map;
 final class StorageAudit {
     private record CopyKey(SimulatedNode owner, long sequence) {}
 
+    private record RequestKey(SimulatedNode owner, long requestId) {}
+
     private record Put(SimulatedNode owner, Content content, long sentNanos) {}
 
     private final SimulatedNode node;
     private final Map<CopyKey, Put> puts = new HashMap<>();
     private final Map<Content, Put> committedPuts = new HashMap<>();
     private final Map<Content, Integer> copyCounts = new HashMap<>();
+    private final Map<RequestKey, Integer> putSlotBytes = new HashMap<>();
+    private long unansweredPutBytes;
     private boolean storageChanged;
     private long lastLentBytes;
     private long lastLendLimitBytes;
@@ -32,6 +37,20 @@ final class StorageAudit {
 
     void onPutSent(SimulatedNode owner, long sequence, Content content) {
         puts.put(new CopyKey(owner, sequence), new Put(owner, content, node.queue.getNanos()));
+    }
+
+    void onPutReceived(SimulatedNode owner, long requestId, int length) {
+        putSlotBytes.put(new RequestKey(owner, requestId), DiskStore.getSlotBytes(length));
+        unansweredPutBytes += DiskStore.getSlotBytes(length);
+    }
+
+    void onPutAnswered(SimulatedNode owner, long requestId) {
+        unansweredPutBytes -= requireNonNull(putSlotBytes.get(new RequestKey(owner, requestId)));
+        storageChanged = true;
+    }
+
+    void onRestart() {
+        unansweredPutBytes = 0;
     }
 
     void setCommitted(SimulatedNode owner, long sequence, boolean committed) {
@@ -61,14 +80,20 @@ final class StorageAudit {
             storageChanged = false;
             NodeStatus status = node.getStatus();
             checkCounter("staging", status.get(Metric.STAGING_BYTES), node.localMemory);
-            Violation.check(
-                    status.get(Metric.LENT_BYTES) >= node.disk.getLentBytes(),
-                    "Accounting: {0} counts {1} lent bytes but has {2}",
-                    node.info,
-                    status.get(Metric.LENT_BYTES),
-                    node.disk.getLentBytes());
+            checkLentBytes(status.get(Metric.LENT_BYTES));
             checkAdmission(status.get(Metric.LENT_BYTES));
         }
+    }
+
+    /** The counter is exact. Only the chunk of an unanswered put may be in either the counter or the store alone. */
+    private void checkLentBytes(long countedBytes) {
+        long expectedBytes = node.disk.getReportedLentBytes() + node.cleanCopies.getUsedBytes();
+        Violation.check(
+                Math.abs(countedBytes - expectedBytes) <= unansweredPutBytes,
+                "Accounting: {0} counts {1} lent bytes but has {2}",
+                node.info,
+                countedBytes,
+                expectedBytes);
     }
 
     /** Above an unchanged lend limit, lent memory may only fall. A restart recounts it. */
