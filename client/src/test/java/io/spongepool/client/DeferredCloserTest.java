@@ -52,6 +52,16 @@ class DeferredCloserTest {
     }
 
     @Test
+    void reattachesIdleSessionWhileAnotherNodeIsFrozen() throws IOException {
+        healthyNode.processVisible = false;
+        SpillSession session = SpillSession.open(healthyNode.socket, "task");
+        try (session) {
+            healthyNode.closeConnection();
+            awaitRequest(MessageType.ATTACH_SESSION);
+        }
+    }
+
+    @Test
     void deliversDeferredCloseWhileAnotherNodeIsFrozen() {
         DeferredCloser.closeLater(healthyNode.socket, createIdentity(BLOCKED_CLOSE_COUNT));
         awaitRequest(MessageType.CLOSE_SESSION);

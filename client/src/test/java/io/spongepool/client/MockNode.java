@@ -33,6 +33,8 @@ final class MockNode implements Closeable {
     /** Version 2 by default, which has no shared memory. */
     volatile ByteBuffer preamble = ProtocolVersion.encodePreamble().putChar(MAX_VERSION_INDEX, (char) 2);
 
+    volatile boolean processVisible = true;
+
     /** Appends that end beyond this offset are refused. */
     volatile int maxFileBytes = Integer.MAX_VALUE;
 
@@ -120,7 +122,7 @@ final class MockNode implements Closeable {
     private void sendReply(FrameHeader request) throws IOException {
         ByteBuffer reply = request.type() == MessageType.READ
                 ? storedBytes.slice(offsetSelector.apply(request).intValue(), request.length())
-                : new SessionReply(TierBytes.ZERO, true).encode();
+                : new SessionReply(TierBytes.ZERO, processVisible).encode();
         boolean refused = request.type() == MessageType.APPEND && request.offset() + request.length() > maxFileBytes;
         reply = refused ? StandardCharsets.UTF_8.encode("No tier has room") : reply;
         connection.write(FrameHeader.createReply(

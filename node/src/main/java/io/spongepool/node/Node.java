@@ -24,6 +24,7 @@ import io.spongepool.node.memory.OomScore;
 import io.spongepool.node.memory.PoolLimitController;
 import io.spongepool.node.metadata.CorruptLogException;
 import io.spongepool.node.metadata.LogQuarantine;
+import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.ProcfsProcessMonitor;
 import io.spongepool.node.peer.PeerNetwork;
 import io.spongepool.node.peer.PeerSettings;
@@ -79,6 +80,8 @@ final class Node {
         List<Path> diskDirectories = config.get(Settings.DISK_DIRECTORIES);
         Directories.createPrivateDirectory(memoryDirectory);
         NativeLibraries.prepareLoading(config);
+        FileModes.setPrivateUmask();
+        FileModes.setMode(memoryDirectory, FileModes.TRAVERSABLE_DIRECTORY);
         DirectoryLock lock = registerResource(new DirectoryLock(memoryDirectory));
         lock.ensureLocked();
         identity = new NodeIdentity(config);

@@ -5,6 +5,7 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Problem;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
+import io.spongepool.node.os.FileModes;
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.InetAddress;
@@ -81,7 +82,8 @@ final class NodeIdentity {
     void restoreFile() throws IOException {
         String host = substituteHost;
         if (host != null) {
-            TextFiles.writeIfDifferent(file, config.getNodeInfo().address() + "\n" + host + "\n");
+            TextFiles.writeIfDifferent(
+                    file, config.getNodeInfo().address() + "\n" + host + "\n", FileModes.PRIVATE_FILE);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.spongepool.node;
 
+import io.spongepool.node.os.FileModes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 record PidFile(@Nullable Path path) {
     void writeProcessId() throws IOException {
         if (path != null) {
-            TextFiles.writeIfDifferent(path, ProcessHandle.current().pid() + "\n");
+            TextFiles.writeIfDifferent(path, ProcessHandle.current().pid() + "\n", FileModes.PUBLIC_READ);
         }
     }
 

@@ -7,6 +7,9 @@ public final class PipeLayout {
     /** The pipe to which a client writes a byte after it has locked its claim file. */
     public static final String LISTEN_PIPE = "listen";
 
+    /** A claim of the node's own user with this prefix needs no lock. */
+    public static final String SELF_TEST_PREFIX = "self-test-";
+
     public static final String CLAIM_SUFFIX = ".claim";
     public static final String REQUEST_SUFFIX = ".request";
     public static final String REPLY_SUFFIX = ".reply";

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -162,7 +163,8 @@ public final class ClusterBuilder {
                         .collect(Collectors.joining(",")));
         settings.putAll(getAddressAndOverrides(index, reservation));
 
-        Files.createDirectories(node.getDirectory());
+        Files.setPosixFilePermissions(
+                Files.createDirectories(node.getDirectory()), PosixFilePermissions.fromString("rwxr-xr-x"));
         Files.writeString(node.getConfigFile(), LocalNode.formatSettings(settings));
         Files.createSymbolicLink(node.getMemoryLink(), node.getMemoryDirectory());
     }

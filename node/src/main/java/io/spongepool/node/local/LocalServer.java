@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.core.api.SpillService;
+import io.spongepool.node.os.FileModes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,11 +35,13 @@ public final class LocalServer implements AutoCloseable {
     private final IoEventLoopGroup eventLoops;
     private final IoEventLoop listenerLoop;
     private final Path socket;
+    private final SegmentDirectory segmentDirectory;
     private final PipeListener pipeListener;
     private final SocketListener socketListener;
 
     private LocalServer(Path socket, int nodeUserId, ServerContext context) {
         this.socket = socket;
+        segmentDirectory = context.segmentDirectory();
         eventLoops = new MultiThreadIoEventLoopGroup(
                 Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
                 new DefaultThreadFactory("spongepool-local", true),
@@ -99,7 +102,7 @@ public final class LocalServer implements AutoCloseable {
             close();
             throw e.getCause() instanceof IOException cause ? cause : new IOException("Cannot listen on " + socket, e);
         }
-        // A cleaner of temporary files may remove them under the running node.
+        // A cleaner of temporary files may remove them under the running node, and a script may change their modes.
         var unused = listenerLoop.scheduleWithFixedDelay(
                 () -> {
                     try {
@@ -114,8 +117,9 @@ public final class LocalServer implements AutoCloseable {
     }
 
     private void ensureListening() throws IOException {
-        Files.createDirectories(socket.resolveSibling("."));
+        FileModes.createPublicDirectories(socket.resolveSibling(""));
         pipeListener.ensureListening();
         socketListener.ensureListening();
+        segmentDirectory.restoreModes();
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.unix.FileDescriptor;
 import io.spongepool.node.os.FileLockOwner;
+import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.NamedPipes;
 import io.spongepool.protocol.PipeLayout;
 import java.io.IOException;
@@ -29,9 +30,6 @@ import org.slf4j.LoggerFactory;
 final class PipeListener implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PipeListener.class);
 
-    /** Any user may create files, but not list the directory or remove the files of others. */
-    private static final int DIRECTORY_MODE = 01733;
-
     private static final long CLAIM_TIMEOUT_MILLIS = 60_000;
 
     /** A user's pipes have 64 MiB in all by default, after which new ones get 8 KiB. */
@@ -53,11 +51,13 @@ final class PipeListener implements AutoCloseable {
         this.acceptor = acceptor;
     }
 
-    /** Creates the directory and the listen pipe unless they are in use and still exist. */
+    /** Creates the directory and the listen pipe unless they are in use and still exist, and restores their modes. */
     void ensureListening() throws IOException {
         if (listenPipe == null || !Files.exists(directory.resolve(PipeLayout.LISTEN_PIPE))) {
             createDirectory();
         }
+        FileModes.setMode(directory.resolve(PipeLayout.LISTEN_PIPE), FileModes.PUBLIC_READ_WRITE);
+        FileModes.setMode(directory, FileModes.DROP_DIRECTORY);
     }
 
     /** Removes the directory. Call it after the event loop has ended. */
@@ -80,12 +80,11 @@ final class PipeListener implements AutoCloseable {
                 || !Files.getAttribute(directory, "unix:uid").equals(nodeUserId)) {
             throw new IOException(directory + " is a link or belongs to another user; remove it");
         }
-        Files.setAttribute(directory, "unix:mode", 0700);
+        FileModes.setMode(directory, 0700);
         forEachEntry(PipeListener::deleteEntry);
         WatchedDescriptor newPipe = new WatchedDescriptor(
                 new FileDescriptor(NamedPipes.createPipe(directory.resolve(PipeLayout.LISTEN_PIPE), true)),
                 events -> acceptClaims());
-        Files.setAttribute(directory, "unix:mode", DIRECTORY_MODE);
         if (listenPipe != null) {
             listenPipe.close();
         }
@@ -113,7 +112,7 @@ final class PipeListener implements AutoCloseable {
                     Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
             FileLockOwner owner =
                     attributes.isRegularFile() && name.endsWith(PipeLayout.CLAIM_SUFFIX) && Files.isReadable(entry)
-                            ? FileLockOwner.find(entry, PipeLayout.LOCK_OFFSET)
+                            ? findClaimOwner(entry)
                             : null;
             long ageMillis =
                     System.currentTimeMillis() - attributes.lastModifiedTime().toMillis();
@@ -125,6 +124,14 @@ final class PipeListener implements AutoCloseable {
         } catch (IOException e) {
             LOGGER.debug("Cannot accept a connection in {}", directory, e);
         }
+    }
+
+    private @Nullable FileLockOwner findClaimOwner(Path claim) throws IOException {
+        return claim.getFileName().toString().startsWith(PipeLayout.SELF_TEST_PREFIX)
+                        && Files.getAttribute(claim, "unix:uid", LinkOption.NOFOLLOW_LINKS)
+                                .equals(nodeUserId)
+                ? new FileLockOwner(nodeUserId, (int) ProcessHandle.current().pid())
+                : FileLockOwner.find(claim, PipeLayout.LOCK_OFFSET);
     }
 
     private void acceptClaim(Path claim, String name, FileLockOwner owner) throws IOException {

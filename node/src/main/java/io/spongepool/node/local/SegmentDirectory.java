@@ -2,13 +2,13 @@ package io.spongepool.node.local;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.node.os.FileModes;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 
@@ -73,8 +73,12 @@ final class SegmentDirectory {
         if (!Files.isDirectory(directory)) {
             Files.createDirectory(directory);
         }
+        restoreModes();
+    }
+
+    void restoreModes() throws IOException {
         for (Path path : List.of(directory, requireNonNull(directory.getParent()))) {
-            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx--x--x"));
+            FileModes.setMode(path, FileModes.TRAVERSABLE_DIRECTORY);
         }
     }
 }

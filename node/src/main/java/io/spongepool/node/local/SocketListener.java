@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.PeerCredentials;
+import io.spongepool.node.os.FileModes;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -21,7 +22,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,11 +46,15 @@ final class SocketListener extends ChannelInboundHandlerAdapter {
         this.acceptor = acceptor;
     }
 
-    /** Binds the socket unless it is bound and still exists. */
+    /** Binds the socket unless it is bound and still exists, and restores its mode. */
     void ensureListening() throws IOException {
-        if (serverChannel != null && Files.exists(socket)) {
-            return;
+        if (serverChannel == null || !Files.exists(socket)) {
+            bindSocket();
         }
+        FileModes.setMode(socket, FileModes.PUBLIC_READ_WRITE);
+    }
+
+    private void bindSocket() throws IOException {
         if (serverChannel != null) {
             var unused = serverChannel.close();
             serverChannel = null;
@@ -66,7 +70,6 @@ final class SocketListener extends ChannelInboundHandlerAdapter {
                     "Cannot bind node.socket " + socket + ": " + binding.cause().getMessage(), binding.cause());
         }
         serverChannel = channel;
-        Files.setPosixFilePermissions(socket, PosixFilePermissions.fromString("rw-rw-rw-"));
     }
 
     /** Takes the descriptor of an accepted channel, which is never registered. */

@@ -34,6 +34,12 @@ final class Libc {
 
     static native long lseek(int descriptor, long offset, int whence);
 
+    static native int umask(int mask);
+
+    static native long getxattr(String path, String name, long value, long size);
+
+    static native int removexattr(String path, String name);
+
     static native int mkfifo(String path, int mode);
 
     static native int fcntl(int descriptor, int command, long argument);

@@ -1,9 +1,7 @@
 package io.spongepool.node.os;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 
 /** Creates the FIFOs that the JDK cannot. */
 public final class NamedPipes {
@@ -22,7 +20,7 @@ public final class NamedPipes {
      */
     public static int createPipe(Path path, boolean writable) throws IOException {
         Libc.invokeChecked("mkfifo", path, () -> Libc.mkfifo(path.toString(), OWNER_READ_WRITE));
-        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw-rw-"));
+        FileModes.setMode(path, FileModes.PUBLIC_READ_WRITE);
         int flags = (writable ? O_RDWR : O_RDONLY) | O_NONBLOCK_CLOEXEC;
         return (int) Libc.invokeChecked("open", path, () -> Libc.open(path.toString(), flags, 0));
     }

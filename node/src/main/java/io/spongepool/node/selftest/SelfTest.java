@@ -9,22 +9,31 @@ import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.node.peer.PeerEcho;
+import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Regularly writes and reads a small spill through the node's socket and through a peer, and reports what fails. */
+/** Regularly writes and reads a small spill through the node's pipes and socket and through a peer, and reports what fails. */
 public final class SelfTest implements AutoCloseable {
     /** Larger than any packet, so that a path that drops large packets fails too. */
     static final int SPILL_BYTES = 64 << 10;
@@ -44,6 +53,7 @@ public final class SelfTest implements AutoCloseable {
 
     private final SelfTestService service;
     private final List<Check> checks;
+    private final ExecutorService transferExecutor = ThreadPools.createPool("self-test-transfer", 1);
     private final Thread thread = new Thread(this::runChecks, "spongepool-self-test");
 
     /** Also lets {@code echo} store the self-tests of other nodes. {@code core} runs all calls to the stores. */
@@ -63,9 +73,15 @@ public final class SelfTest implements AutoCloseable {
         });
         checks = List.of(
                 new Check(
-                        content -> Optional.of(SocketSpill.writeAndRead(socket, service.sessionId, content, TIMEOUT)),
+                        content -> transferWithTimeout(() -> {
+                            ByteBuffer copy = LocalSpill.transferOverPipes(socket, service.sessionId, content);
+                            return LocalSpill.transferOverSocket(socket, service.sessionId, copy);
+                        }),
                         error -> Problem.createCritical(
                                 "Self-test failed", "A test spill through " + socket + " failed: " + error)),
+                new Check(
+                        content -> checkSocketDirectory(socket.resolveSibling("")),
+                        error -> Problem.createWarning("Socket not accessible", error)),
                 new Check(
                         content -> echo.transferBytes(content, TIMEOUT),
                         error -> Problem.createWarning(
@@ -90,6 +106,28 @@ public final class SelfTest implements AutoCloseable {
     @Override
     public void close() {
         thread.interrupt();
+    }
+
+    /** The node does not change the mode of a directory that it may not have created. */
+    private static Optional<ByteBuffer> checkSocketDirectory(Path directory) throws IOException {
+        if (!Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+            throw new IOException("Tasks of other users cannot connect; run 'chmod o+x " + directory + "'");
+        }
+        return Optional.empty();
+    }
+
+    private Optional<ByteBuffer> transferWithTimeout(Callable<ByteBuffer> transfer)
+            throws IOException, InterruptedException {
+        Future<ByteBuffer> result = transferExecutor.submit(transfer);
+        try {
+            return Optional.of(result.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (TimeoutException e) {
+            throw new IOException("No reply in " + TIMEOUT.toSeconds() + " s");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } finally {
+            result.cancel(true);
+        }
     }
 
     private void storeForPeer(ByteBuffer content, ByteBufAllocator allocator, CompletableFuture<ByteBuffer> result) {

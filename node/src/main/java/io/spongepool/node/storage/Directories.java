@@ -17,12 +17,13 @@ import java.util.stream.Stream;
 public final class Directories {
     private Directories() {}
 
-    /** Creates {@code directory} for this user only, unless it exists. Missing parents get the default mode. */
+    /** Creates {@code directory} for this user only, unless it exists. All may traverse the parents that it creates. */
     public static void createPrivateDirectory(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             Path parent = requireNonNull(directory.toAbsolutePath().getParent());
             if (!Files.isDirectory(parent)) {
-                Files.createDirectories(parent);
+                createPrivateDirectory(parent);
+                Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwxr-xr-x"));
             }
             // Unlike createDirectory, this tolerates another thread that creates it too.
             Files.createDirectories(
