@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -29,6 +30,7 @@ final class SocketConnector {
 
     private static final int TCP_USER_TIMEOUT_MILLIS = 5000;
     private static final int RESOLVER_THREAD_COUNT = 4;
+    private static final int MAX_READS_PER_TURN = 8;
 
     final RoutingProtocol routing;
 
@@ -51,9 +53,6 @@ final class SocketConnector {
         this.router = router;
         this.eventLoops = eventLoops;
         routing = new RoutingProtocol(context, router, this::dialRoute, dispatcher);
-        if (credentials != null) {
-            RecordCipher.loadProvider();
-        }
         serverTls = credentials == null ? null : credentials.createServerContext();
         clientTls = credentials == null ? null : credentials.createClientContext();
         resolver.setKeepAliveTime(10, TimeUnit.SECONDS);
@@ -152,18 +151,17 @@ final class SocketConnector {
     private Connection configureChannel(EpollSocketChannel channel, Route route, @Nullable SslContext tls) {
         Connection connection = new Connection(context, router, routing, route, channel);
         int sliceBytes = context.sendLimiter.getTransferBytes();
-        ReadAllocator readAllocator = new ReadAllocator(context.receiveLimiter.getTransferBytes());
         channel.config()
                 .setAllocator(context.allocator)
                 .setTcpNoDelay(true)
                 // Keeps the backlog in the send queue, where control frames overtake it and compression sees it.
                 .setTcpNotSentLowAt(sliceBytes)
                 .setTcpUserTimeout(TCP_USER_TIMEOUT_MILLIS)
-                .setRecvByteBufAllocator(readAllocator)
+                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(context.receiveLimiter.getTransferBytes())
+                        .maxMessagesPerRead(MAX_READS_PER_TURN))
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(sliceBytes, sliceBytes + sliceBytes / 4));
         if (tls != null) {
-            BulkTlsHandler tlsHandler = new BulkTlsHandler(tls, context.allocator);
-            channel.pipeline().addLast(tlsHandler, new KeyExchange(tlsHandler, readAllocator));
+            channel.pipeline().addLast(new BulkTlsHandler(tls, context.allocator));
         }
         route.attachConnection(connection, channel.eventLoop());
         channel.pipeline().addLast(connection);

@@ -1,6 +1,5 @@
 package io.spongepool.node.security;
 
-import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -29,9 +28,6 @@ import javax.security.auth.x500.X500Principal;
 
 /** A node's private key and certificate chain, and the certificate authorities (CAs) that it trusts. */
 public final class Credentials {
-    /** The ALPN name of the long records that follow a TLS handshake. See docs/peer-protocol.md. */
-    public static final String APPLICATION_PROTOCOL = "spongepool-records/1";
-
     static final String NODE_FILE = "node.pem";
     static final String TRUSTED_FILE = "trusted.pem";
 
@@ -121,11 +117,6 @@ public final class Credentials {
     private SslContext buildContext(SslContextBuilder builder) throws SSLException {
         return builder.sslProvider(SslProvider.OPENSSL)
                 .protocols("TLSv1.3")
-                .applicationProtocolConfig(new ApplicationProtocolConfig(
-                        ApplicationProtocolConfig.Protocol.ALPN,
-                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                        APPLICATION_PROTOCOL))
                 .trustManager(authorities)
                 .build();
     }

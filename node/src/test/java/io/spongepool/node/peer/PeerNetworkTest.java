@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,10 +154,10 @@ class PeerNetworkTest {
         waitUntil(() -> member.getMetric(Metric.PEER_REJECTED_CONNECTIONS_TOTAL) == 1);
     }
 
-    /** Released nodes offer no application protocol in the TLS handshake. */
+    /** Nodes of peer protocol 2 offer this application protocol, and stay in TLS if it is not selected. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void keepsTlsRecordsWithPeerThatLacksLongRecords(boolean inbound) throws Exception {
+    void keepsTlsWithPeerThatOffersItsOwnRecords(boolean inbound) throws Exception {
         TestPeer member = startPeer(credentials);
         File nodeFile = directory.resolve("node.pem").toFile();
         SSLContext context = ((JdkSslContext) SslContextBuilder.forServer(nodeFile, nodeFile)
@@ -166,6 +168,9 @@ class PeerNetworkTest {
         try (ServerSocket server =
                         context.getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 Socket socket = inbound ? context.getSocketFactory().createSocket() : acceptFrom(member, server)) {
+            SSLParameters parameters = ((SSLSocket) socket).getSSLParameters();
+            parameters.setApplicationProtocols(new String[] {"spongepool-records/1"});
+            ((SSLSocket) socket).setSSLParameters(parameters);
             if (inbound) {
                 socket.connect(member.settings.bindAddress());
             }
@@ -175,6 +180,7 @@ class PeerNetworkTest {
             stream[Preamble.BYTES - 1] = 1;
             socket.getOutputStream().write(stream);
             assertThat(socket.getInputStream().readNBytes(4)).asString().isEqualTo("SPNP");
+            assertThat(((SSLSocket) socket).getApplicationProtocol()).isEmpty();
             assertThat(consumePayload(member.takeDelivery().message())).isEqualTo(content);
         }
     }
