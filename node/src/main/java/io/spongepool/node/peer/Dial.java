@@ -9,56 +9,81 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens one TCP connection to an advertised address. It tries the IP addresses of the host name first and those in the
- * address book next, with staggered attempts as in RFC 8305. Confined to one event loop.
+ * Connects to a {@link Destination}. It tries the IP addresses of the host name first and those in the address book
+ * next, with staggered attempts as in RFC 8305. An attempt succeeds only when its handshake has shown the intended node,
+ * since many hosts have the same private addresses. Confined to one event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The result future reports every outcome.
 final class Dial {
+    /** Another node than the intended one has answered. */
+    static final class WrongNodeException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        WrongNodeException(String actualAddress, InetAddress ipAddress) {
+            super("Node " + actualAddress + " answered at " + ipAddress.getHostAddress());
+        }
+    }
+
     private static final long STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** A handshake in progress delays the next attempt for longer, so that a busy node is not dialed twice. */
+    private static final long HANDSHAKE_STAGGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
     private static final long POLL_MILLIS = 20;
 
     private final PeerContext context;
+    private final Destination destination;
     private final String address;
     private final Bootstrap bootstrap;
     private final EventLoop eventLoop;
     private final BooleanSupplier lookupSender;
-    private final CompletableFuture<Channel> result = new CompletableFuture<>();
+    private final BiFunction<Channel, Destination, CompletableFuture<Void>> handshaker;
+    private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final Set<InetAddress> attempted = new HashSet<>();
     private final List<Channel> connecting = new ArrayList<>();
     private final long startNanos = System.nanoTime();
     private long lastAttemptNanos = startNanos;
+    private int handshakeCount;
     private boolean lookupSent;
-    private boolean addressBookEnabled;
+    private boolean nodeUnresponsive;
     private @Nullable List<InetAddress> resolved;
     private int port;
     private Throwable failure;
 
-    /** {@code lookupSender} asks the seeds to update the address book, and returns whether it reached any. */
-    Dial(PeerContext context, String address, Bootstrap bootstrap, EventLoop eventLoop, BooleanSupplier lookupSender) {
+    /**
+     * {@code lookupSender} asks the seeds to update the address book, and returns whether it reached any.
+     * {@code handshaker} takes over a connected channel, and fails unless the given destination answers on it.
+     */
+    Dial(
+            PeerContext context,
+            Destination destination,
+            Bootstrap bootstrap,
+            EventLoop eventLoop,
+            BooleanSupplier lookupSender,
+            BiFunction<Channel, Destination, CompletableFuture<Void>> handshaker) {
         this.context = context;
-        this.address = address;
+        this.destination = destination;
+        this.address = destination.address();
         this.bootstrap = bootstrap;
         this.eventLoop = eventLoop;
         this.lookupSender = lookupSender;
+        this.handshaker = handshaker;
         failure = new IOException("Address " + address + " resolves only to this node");
     }
 
-    /** Returns the connected channel, on the event loop. {@code resolver} runs the blocking name resolution. */
-    CompletableFuture<Channel> start(Executor resolver) {
+    /** Completes on the event loop. {@code resolver} runs the blocking name resolution. */
+    CompletableFuture<Void> start(Executor resolver) {
         if (!address.matches(".+:\\d{1,5}")) {
             return CompletableFuture.failedFuture(
                     new UnknownHostException("Address '" + address + "' does not have the form host:port"));
@@ -108,55 +133,68 @@ final class Dial {
     }
 
     private void startNextAttempt(long nowNanos) {
-        boolean idle = resolved != null && connecting.isEmpty();
-        boolean hostNameFailed = idle && findCandidate().filter(this::isTrusted).isEmpty();
-        addressBookEnabled |= hostNameFailed || nowNanos - startNanos >= STAGGER_NANOS;
+        boolean idle = connecting.isEmpty() && handshakeCount == 0;
+        long staggerNanos = handshakeCount == 0 ? STAGGER_NANOS : HANDSHAKE_STAGGER_NANOS;
+        if (!(idle && resolved != null) && nowNanos - lastAttemptNanos < staggerNanos) {
+            return;
+        }
+        // Only the host name can be an alias. The address book and its sources know nodes by advertised address.
+        if (resolved != null && connectToNext(resolved, destination, nowNanos)) {
+            return;
+        }
         // Just after a start, no seed is connected yet.
-        lookupSent = lookupSent || (addressBookEnabled && lookupSender.getAsBoolean());
+        lookupSent = lookupSent || lookupSender.getAsBoolean();
+        if (connectToNext(context.addressBook.getIpAddresses(address), Destination.createExact(address), nowNanos)) {
+            return;
+        }
         // After a refusal the node is probably down, and its requests should fail now. The next dial has the reply.
-        boolean awaitingLookup = attempted.isEmpty()
+        boolean awaitingLookup = !nodeUnresponsive
                 && !context.settings.seeds().isEmpty()
                 && nowNanos - startNanos < LOOKUP_TIMEOUT_NANOS;
-        Optional<InetAddress> candidate = findCandidate().filter(next -> isTrusted(next) || (idle && !awaitingLookup));
-        if (candidate.isPresent()) {
-            if (connecting.isEmpty() || nowNanos - lastAttemptNanos >= STAGGER_NANOS) {
-                lastAttemptNanos = nowNanos;
-                connectTo(candidate.get());
-            }
-        } else if (idle && !awaitingLookup) {
+        if (idle && resolved != null && !awaitingLookup) {
             result.completeExceptionally(failure);
         }
     }
 
-    private Optional<InetAddress> findCandidate() {
-        return Stream.concat(
-                        Optional.ofNullable(resolved).stream().flatMap(List::stream),
-                        addressBookEnabled ? context.addressBook.getIpAddresses(address).stream() : Stream.empty())
-                .filter(ipAddress -> !attempted.contains(ipAddress))
-                .filter(ipAddress -> (context.isSeed(address)
-                                && !address.equals(context.getSelf().address()))
-                        || !context.localAddresses.isListeningOn(new InetSocketAddress(ipAddress, port)))
-                .min(Comparator.comparing(ipAddress -> !isTrusted(ipAddress)));
+    /** Starts an attempt with the first untried element of {@code ipAddresses}, and returns whether there was one. */
+    private boolean connectToNext(List<InetAddress> ipAddresses, Destination target, long nowNanos) {
+        for (InetAddress ipAddress : ipAddresses) {
+            InetSocketAddress socketAddress = new InetSocketAddress(ipAddress, port);
+            if ((target.aliasAllowed() || !context.localAddresses.isListeningOn(socketAddress))
+                    && attempted.add(ipAddress)) {
+                lastAttemptNanos = nowNanos;
+                ChannelFuture attempt = bootstrap.connect(socketAddress);
+                connecting.add(attempt.channel());
+                attempt.addListener(future -> eventLoop.execute(() -> onConnectEnded(attempt, target)));
+                return true;
+            }
+        }
+        return false;
     }
 
-    private boolean isTrusted(InetAddress ipAddress) {
-        return !context.addressBook.isMismatched(address, ipAddress);
-    }
-
-    private void connectTo(InetAddress ipAddress) {
-        attempted.add(ipAddress);
-        ChannelFuture attempt = bootstrap.connect(new InetSocketAddress(ipAddress, port));
-        connecting.add(attempt.channel());
-        attempt.addListener(future -> eventLoop.execute(() -> onAttemptEnded(attempt)));
-    }
-
-    private void onAttemptEnded(ChannelFuture attempt) {
+    private void onConnectEnded(ChannelFuture attempt, Destination target) {
         connecting.remove(attempt.channel());
         if (!attempt.isSuccess()) {
-            failure = attempt.cause();
-            advanceState();
-        } else if (result.complete(attempt.channel())) {
+            onAttemptFailed(attempt.cause());
+        } else if (!result.isDone()) {
+            handshakeCount++;
+            handshaker.apply(attempt.channel(), target).whenCompleteAsync(this::onHandshakeEnded, eventLoop);
+        }
+    }
+
+    private void onHandshakeEnded(@Nullable Void unused, @Nullable Throwable cause) {
+        handshakeCount--;
+        if (cause != null) {
+            onAttemptFailed(cause);
+        } else if (result.complete(null)) {
             connecting.forEach(Channel::close);
         }
+    }
+
+    private void onAttemptFailed(Throwable cause) {
+        // The first candidate is the most likely one, so its error names the cause.
+        failure = nodeUnresponsive ? failure : cause;
+        nodeUnresponsive |= !(cause instanceof WrongNodeException);
+        advanceState();
     }
 }

@@ -106,7 +106,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
             return;
         }
         Frame frame = Frame.encodeMessage(message);
-        if (router.offerFrame(address, frame, connector::dialRoute)) {
+        if (router.offerFrame(Destination.createForMessage(address, message), frame, connector::dialRoute)) {
             context.getCounter(Metric.PEER_SENT_MESSAGES_TOTAL).increment();
             return;
         }

@@ -7,7 +7,7 @@ import java.util.List;
  * The settings of the network between nodes.
  *
  * @param bindAddress the listening address
- * @param seeds the only addresses that may be aliases; their nodes also answer address lookups
+ * @param seeds the addresses of the nodes that answer address lookups
  * @param threadCount the number of event loops
  * @param sendBytesPerSecond the cap on all connections together, or 0 for none
  * @param receiveBytesPerSecond the cap on all connections together, or 0 for none

@@ -7,19 +7,23 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The thread-safe handle of a connection. It queues frames from before the socket exists. */
+/**
+ * The thread-safe handle of a connection. While a {@link Dial} runs, a route without a socket queues the frames, and each
+ * attempt has a route of its own, which takes them over only once the intended node has answered.
+ */
 final class Route {
     private record Attachment(Connection connection, EventLoop eventLoop) {}
 
     final SendQueue queue;
 
-    /** The dialed address, or the remote socket address of an inbound connection. */
-    final String remoteAddress;
+    /** The receiver that is dialed. For an inbound connection, its address is the remote socket address. */
+    final Destination target;
 
-    final boolean outbound;
+    /** For an attempt of a dial, the route that queues the dial's frames. */
+    final @Nullable Route dialedRoute;
 
-    /** Completes when the handshake of an outbound connection has ended, with an empty string if it succeeded. */
-    final CompletableFuture<String> dialError = new CompletableFuture<>();
+    /** Completes normally once the intended node has answered. */
+    final CompletableFuture<Void> handshake = new CompletableFuture<>();
 
     final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -29,17 +33,21 @@ final class Route {
     /** False once no further frame may be queued. Guarded by the router. */
     boolean writable = true;
 
-    /** The key in the routing table; null until an inbound peer's hello. Guarded by the router. */
+    /** The key in the routing table; null for a socket until its handshake. Guarded by the router. */
     @Nullable
-    String address;
+    Destination key;
 
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private volatile @Nullable Attachment attachment;
 
-    Route(PeerContext context, String remoteAddress, boolean outbound) {
+    Route(PeerContext context, Destination target, @Nullable Route dialedRoute) {
         this.queue = new SendQueue(context.getCounter(Metric.PEER_QUEUED_BYTES));
-        this.remoteAddress = remoteAddress;
-        this.outbound = outbound;
+        this.target = target;
+        this.dialedRoute = dialedRoute;
+    }
+
+    boolean isOutbound() {
+        return dialedRoute != null;
     }
 
     void attachConnection(Connection connection, EventLoop eventLoop) {

@@ -31,7 +31,7 @@ final class Router {
     private final PeerContext context;
     private final ListenerDispatcher dispatcher;
     private final Set<Route> routes = new HashSet<>();
-    private final Map<String, Route> routesByAddress = new HashMap<>();
+    private final Map<Destination, Route> routesByDestination = new HashMap<>();
     private final Map<String, Long> reconnectNanosByAddress = new HashMap<>();
     private final Set<String> loggedFailures = new HashSet<>();
     private long tickCount;
@@ -46,21 +46,27 @@ final class Router {
      * Takes ownership of {@code frame} if the result is true. {@code dialer} receives a new route and the nanoseconds to
      * wait before connecting it.
      */
-    synchronized boolean offerFrame(String address, Frame frame, ObjLongConsumer<Route> dialer) {
-        Route route = routesByAddress.get(address);
+    synchronized boolean offerFrame(Destination destination, Frame frame, ObjLongConsumer<Route> dialer) {
+        Route route = findRoute(destination);
         if (route == null) {
-            route = createRoute(address, true);
+            route = createRoute(destination, null);
             if (route == null) {
                 return false;
             }
-            route.address = address;
-            routesByAddress.put(address, route);
-            Long reconnectNanos = reconnectNanosByAddress.remove(address);
+            route.key = destination;
+            routesByDestination.put(destination, route);
+            Long reconnectNanos = reconnectNanosByAddress.remove(destination.address());
             dialer.accept(route, reconnectNanos == null ? 0 : reconnectNanos - System.nanoTime());
         }
         boolean queued = route.queue.offer(frame);
         route.scheduleWrite();
         return queued;
+    }
+
+    /** Prefers the node that has proved to advertise the address over one that an alias leads to. */
+    private @Nullable Route findRoute(Destination destination) {
+        Route exact = routesByDestination.get(Destination.createExact(destination.address()));
+        return exact != null && exact.peer != null ? exact : routesByDestination.get(destination);
     }
 
     /** Consumes {@code frame}, and queues it unless the connection is closing or its queue is full. */
@@ -73,36 +79,39 @@ final class Router {
     }
 
     /** Returns null at the connection limit and after {@link #close}. */
-    synchronized @Nullable Route createRoute(String remoteAddress, boolean outbound) {
+    synchronized @Nullable Route createRoute(Destination target, @Nullable Route dialedRoute) {
         if (closed || routes.size() >= MAX_CONNECTION_COUNT) {
             return null;
         }
-        Route route = new Route(context, remoteAddress, outbound);
+        Route route = new Route(context, target, dialedRoute);
         routes.add(route);
         return route;
     }
 
     /**
-     * Directs sends to a route that has no address yet. An older route to the same process may be stale, and is left to
-     * time out. If the current route leads to another process, returns that route and publishes nothing.
+     * Directs sends to {@code route}, whose handshake has ended, and gives it the frames of its dial. An older route to
+     * the same process may be stale, and is left to time out. If the current route leads to another process, returns
+     * that route and publishes nothing.
      */
     synchronized @Nullable Route publishRoute(Route route, Peer peer) {
         String address = peer.node().address();
-        Route current = routesByAddress.get(address);
-        Peer currentPeer = current == null ? null : current.peer;
         // A route that was dialed by an alias keeps that alias, so it competes with no other.
-        boolean aliased = route.address != null && !route.address.equals(address);
-        if (!aliased
-                && currentPeer != null
-                && currentPeer.instanceId() != peer.instanceId()
-                && currentPeer.node().address().equals(address)) {
-            route.queue.releaseFrames();
+        boolean aliased = route.isOutbound() && !route.target.address().equals(address);
+        Destination key = aliased ? route.target : Destination.createExact(address);
+        Route current = routesByDestination.get(key);
+        Peer currentPeer = current == null ? null : current.peer;
+        if (!aliased && currentPeer != null && currentPeer.instanceId() != peer.instanceId()) {
             return current;
         }
         route.peer = peer;
-        if (route.address == null && route.writable && !closed) {
-            route.address = address;
-            routesByAddress.put(address, route);
+        if (route.writable && !closed) {
+            route.key = key;
+            routesByDestination.put(key, route);
+            Route dialedRoute = route.dialedRoute;
+            if (dialedRoute != null && routes.remove(dialedRoute)) {
+                withdrawRoute(dialedRoute);
+                dialedRoute.queue.transferFrames(route.queue);
+            }
         }
         return null;
     }
@@ -110,7 +119,7 @@ final class Router {
     /** Lists the routes of {@code addresses} on which another process answers routing messages. */
     synchronized List<Route> listEstablishedRoutes(List<String> addresses) {
         return addresses.stream()
-                .map(routesByAddress::get)
+                .map(address -> findRoute(new Destination(address, true)))
                 .filter(Objects::nonNull)
                 .filter(route -> {
                     Peer peer = route.peer;
@@ -124,13 +133,16 @@ final class Router {
     }
 
     synchronized List<String> listAddresses() {
-        return List.copyOf(routesByAddress.keySet());
+        return routesByDestination.keySet().stream()
+                .map(Destination::address)
+                .distinct()
+                .toList();
     }
 
     /** Ends sends to {@code route}. */
     synchronized void withdrawRoute(Route route) {
         route.writable = false;
-        routesByAddress.remove(route.address, route);
+        routesByDestination.remove(route.key, route);
     }
 
     void removeRoute(Route route) {
@@ -139,6 +151,7 @@ final class Router {
             routes.remove(route);
         }
         route.queue.releaseFrames();
+        route.handshake.completeExceptionally(new IOException("The connection was closed"));
         route.closed.complete(null);
     }
 
@@ -149,19 +162,21 @@ final class Router {
             }
             route.writable = false;
         }
-        detachRoute(route, cause);
+        // A dial reports one failure, after its last attempt.
+        if (!route.isOutbound() || route.peer != null) {
+            reportFailure(route, cause);
+        }
+        route.handshake.completeExceptionally(cause);
         removeRoute(route);
     }
 
-    /** Fails the sends to the address of {@code route}, and leaves it open without an address. */
-    void detachRoute(Route route, Throwable cause) {
+    private void reportFailure(Route route, Throwable cause) {
         String address;
         boolean current;
         boolean loggable;
         synchronized (this) {
-            address = route.address;
-            route.address = null;
-            current = routesByAddress.remove(address, route);
+            address = route.key == null ? null : route.key.address();
+            current = routesByDestination.remove(route.key, route);
             if (current) {
                 reconnectNanosByAddress.put(address, System.nanoTime() + RECONNECT_DELAY_NANOS);
             }
@@ -170,7 +185,6 @@ final class Router {
                     && loggedFailures.add(address + " " + cause);
         }
         route.queue.releaseFrames();
-        route.dialError.complete(describeFailure(cause));
         boolean rejected = cause instanceof DecoderException || cause instanceof SSLException;
         context.getCounter(rejected ? Metric.PEER_REJECTED_CONNECTIONS_TOTAL : Metric.PEER_FAILED_CONNECTIONS_TOTAL)
                 .increment();
@@ -178,7 +192,7 @@ final class Router {
             LOG.atLevel(rejected || !(cause instanceof IOException) ? Level.WARN : Level.INFO)
                     .log(
                             "Connection with {} failed: {}",
-                            address == null ? route.remoteAddress : address,
+                            address == null ? route.target.address() : address,
                             describeFailure(cause));
         }
         if (current && address != null) {
@@ -198,7 +212,7 @@ final class Router {
         }
     }
 
-    private static String describeFailure(Throwable failure) {
+    static String describeFailure(Throwable failure) {
         Throwable cause = failure.getCause() instanceof SSLException tlsError ? tlsError : failure;
         if (cause instanceof SSLException) {
             return "TLS error (" + cause.getMessage()
@@ -232,7 +246,7 @@ final class Router {
         List<Route> openRoutes;
         synchronized (this) {
             closed = true;
-            routesByAddress.clear();
+            routesByDestination.clear();
             submitToAll(connection -> connection.abortConnection(new IOException("The node is stopping")));
             openRoutes = List.copyOf(routes);
         }

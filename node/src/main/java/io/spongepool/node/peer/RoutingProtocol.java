@@ -52,9 +52,17 @@ final class RoutingProtocol {
     boolean admitPeer(Route route, Peer peer, InetAddress remoteIpAddress, List<InetAddress> ipAddresses) {
         String address = peer.node().address();
         boolean ownProcess = peer.instanceId() == context.instanceId;
-        if (route.outbound) {
-            verifyDialedPeer(route, address, remoteIpAddress);
-        } else if (!ownProcess && address.equals(context.getSelf().address())) {
+        if (route.isOutbound()
+                && !route.target.aliasAllowed()
+                && !route.target.address().equals(address)) {
+            route.handshake.completeExceptionally(new Dial.WrongNodeException(address, remoteIpAddress));
+            // That node has already directed its own sends to this connection, and a goodbye loses none of them.
+            route.submitAction(Connection::sendGoodbye);
+            return true;
+        }
+        if (!route.isOutbound()
+                && !ownProcess
+                && address.equals(context.getSelf().address())) {
             rejectDuplicate(route, peer);
             return false;
         }
@@ -64,16 +72,16 @@ final class RoutingProtocol {
             return false;
         }
         context.addressBook.putIpAddresses(address, Stream.concat(ipAddresses.stream(), Stream.of(remoteIpAddress)));
-        if (!route.outbound && !ownProcess && !remoteIpAddress.isLoopbackAddress()) {
+        if (!route.isOutbound() && !ownProcess && !remoteIpAddress.isLoopbackAddress()) {
             context.reachability.recordSuccess();
         }
         // Nodes stay connected to the seeds, but the only seed may be all that is left of a cluster.
         if (!ownProcess
-                && ((route.outbound && context.isSeed(route.remoteAddress))
+                && ((route.isOutbound() && context.isSeed(route.target.address()))
                         || context.settings.seeds().size() > 1)) {
             echo.expectConnection();
         }
-        route.dialError.complete("");
+        route.handshake.complete(null);
         return true;
     }
 
@@ -132,24 +140,13 @@ final class RoutingProtocol {
         }
     }
 
-    /**
-     * Only a seed may be an alias. The connection to an unexpected node stays open for that node, which has already
-     * directed its own sends to it.
-     */
-    private void verifyDialedPeer(Route route, String actualAddress, InetAddress ipAddress) {
-        boolean matched = actualAddress.equals(route.remoteAddress);
-        context.addressBook.recordMatch(route.remoteAddress, ipAddress, matched || context.isSeed(route.remoteAddress));
-        if (!matched && !context.isSeed(route.remoteAddress)) {
-            router.detachRoute(
-                    route, new IOException("Node " + actualAddress + " answered at " + ipAddress.getHostAddress()));
-        }
-    }
-
     private void dialBack(Route requestRoute, Peer peer) {
-        Route route = router.createRoute(peer.node().address(), true);
+        Route route = router.createRoute(Destination.createExact(peer.node().address()), null);
         if (route != null) {
-            route.dialError.thenAccept(
-                    error -> router.offerFrame(requestRoute, new RoutingMessage.DialReply(error).encodeFrame()));
+            route.handshake
+                    .handle((unused, cause) -> cause == null ? "" : Router.describeFailure(cause))
+                    .thenAccept(error ->
+                            router.offerFrame(requestRoute, new RoutingMessage.DialReply(error).encodeFrame()));
             dialer.accept(route, 0);
         }
     }

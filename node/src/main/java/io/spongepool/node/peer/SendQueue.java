@@ -46,6 +46,14 @@ final class SendQueue {
         return frame;
     }
 
+    void transferFrames(SendQueue target) {
+        for (Frame frame = poll(); frame != null; frame = poll()) {
+            if (!target.offer(frame)) {
+                frame.release();
+            }
+        }
+    }
+
     private void addBytes(int delta) {
         connectionBytes += delta;
         nodeBytes.add(delta);

@@ -18,6 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,8 @@ final class SocketConnector {
                 .childHandler(new ChannelInitializer<EpollSocketChannel>() {
                     @Override
                     protected void initChannel(EpollSocketChannel channel) {
-                        Route route = router.createRoute(String.valueOf(channel.remoteAddress()), false);
+                        Route route = router.createRoute(
+                                Destination.createExact(String.valueOf(channel.remoteAddress())), null);
                         if (route == null) {
                             channel.close();
                         } else {
@@ -108,7 +110,7 @@ final class SocketConnector {
                     address.substring(0, address.lastIndexOf(':')),
                     context.settings.bindAddress().getPort());
             boolean foreign = !target.isUnresolved() && !context.localAddresses.isListeningOn(target);
-            Route route = foreign ? router.createRoute(address, true) : null;
+            Route route = foreign ? router.createRoute(Destination.createExact(address), null) : null;
             if (route != null) {
                 dialRoute(route, 0);
             }
@@ -123,7 +125,7 @@ final class SocketConnector {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 // An ephemeral port must not keep a restarting node on this machine from listening on it.
                 .option(ChannelOption.SO_REUSEADDR, true)
-                // Only the attempt that connects first gets a pipeline.
+                // An attempt gets its pipeline once it has connected.
                 .option(ChannelOption.AUTO_READ, false)
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
@@ -131,24 +133,37 @@ final class SocketConnector {
                         return true;
                     }
                 });
-        new Dial(context, route.remoteAddress, bootstrap, eventLoop, () -> routing.sendLookup(route.remoteAddress))
+        new Dial(
+                        context,
+                        route.target,
+                        bootstrap,
+                        eventLoop,
+                        () -> routing.sendLookup(route.target.address()),
+                        (channel, target) -> startHandshake((EpollSocketChannel) channel, target, route))
                 .start(resolver)
-                .whenComplete((channel, cause) -> {
-                    if (cause != null) {
-                        router.failRoute(route, cause);
-                        return;
-                    }
-                    Connection connection = configureChannel((EpollSocketChannel) channel, route, clientTls);
-                    if (route.closed.isDone()) {
-                        connection.abortConnection(new IOException("The route was closed"));
+                .whenComplete((unused, cause) -> {
+                    if (cause == null) {
+                        route.handshake.complete(null);
                     } else {
-                        channel.pipeline().fireChannelActive();
-                        channel.config().setAutoRead(true);
+                        router.failRoute(route, cause);
                     }
                 });
     }
 
-    private Connection configureChannel(EpollSocketChannel channel, Route route, @Nullable SslContext tls) {
+    private CompletableFuture<Void> startHandshake(EpollSocketChannel channel, Destination target, Route dialedRoute) {
+        Route attempt = dialedRoute.closed.isDone() ? null : router.createRoute(target, dialedRoute);
+        if (attempt == null) {
+            channel.close();
+            return CompletableFuture.failedFuture(
+                    new IOException("The route was closed, or the connection limit is reached"));
+        }
+        configureChannel(channel, attempt, clientTls);
+        channel.pipeline().fireChannelActive();
+        channel.config().setAutoRead(true);
+        return attempt.handshake;
+    }
+
+    private void configureChannel(EpollSocketChannel channel, Route route, @Nullable SslContext tls) {
         Connection connection = new Connection(context, router, routing, route, channel);
         int sliceBytes = context.sendLimiter.getTransferBytes();
         channel.config()
@@ -165,7 +180,6 @@ final class SocketConnector {
         }
         route.attachConnection(connection, channel.eventLoop());
         channel.pipeline().addLast(connection);
-        return connection;
     }
 
     void close() {

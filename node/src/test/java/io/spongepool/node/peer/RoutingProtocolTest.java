@@ -3,12 +3,18 @@ package io.spongepool.node.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.util.NetUtil;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,13 +22,17 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes listen on one port, each on its own loopback address. */
 class RoutingProtocolTest {
     private static final PeerMessage PROBE = new PeerMessage.Probe(7);
+    private static final PeerMessage TRACKER_REQUEST = new PeerMessage.SummaryRequest(8);
 
     /** The JDK rejects this host without asking a name server. */
     private static final String UNRESOLVABLE_HOST = "[unresolvable]";
@@ -68,6 +78,54 @@ class RoutingProtocolTest {
         waitForDelivery(owner, holder);
         assertThat(bystander.deliveries).isEmpty();
         assertThat(bystander.disconnects).isEmpty();
+    }
+
+    /** The node at the seed's name may serve as a tracker, but it holds none of the seed's chunks. */
+    @Test
+    void sendsOnlyTrackerRequestsToNodeThatAnswersForSeedName() throws Exception {
+        TestPeer holder = startPeer(seedAlias, new InetSocketAddress("127.0.0.2", port));
+        holder.sendTo(seed, PROBE);
+        seed.takeDelivery();
+        TestPeer owner = connectToSeed(startPeer("127.0.0.3", "127.0.0.3"));
+        waitForDelivery(owner, holder);
+        assertThat(seed.deliveries).isEmpty();
+    }
+
+    /** As with a container bridge, the seed has listed an IP address at which every node reaches itself. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reconnectsToSeedThatListedAddressOfDialingNode(boolean trackerRequest) throws Exception {
+        PeerMessage message = trackerRequest ? TRACKER_REQUEST : PROBE;
+        InetSocketAddress seedBindAddress = new InetSocketAddress("127.0.0.2", port);
+        String seedAddress = "127.0.0.2:" + port;
+        TestPeer owner = new TestPeer(
+                "127.0.0.3:" + port,
+                new PeerSettings(new InetSocketAddress("127.0.0.3", port), List.of(seedAddress), 1, 0, 0, false),
+                null,
+                allocator);
+        resources.add(owner);
+        introduceNode(owner, seedAddress, "127.0.0.3", "127.0.0.1");
+        owner.network.send(seedAddress, message);
+        assertThat(owner.takeDisconnect()).isEqualTo(seedAddress);
+
+        TestPeer restartedSeed = startPeer(seedAddress, seedBindAddress);
+        owner.network.send(seedAddress, message);
+        assertThat(restartedSeed.takeDelivery()).isEqualTo(new TestPeer.Delivery(owner.node, message));
+        assertThat(owner.deliveries).isEmpty();
+        assertThat(seed.deliveries).isEmpty();
+    }
+
+    @Test
+    void keepsQueuedMessagePastWrongNodeAndSilentServer() throws Exception {
+        resources.add(new ServerSocket(port, 1, InetAddress.getByName("127.0.0.5")));
+        TestPeer holder = startPeer(UNRESOLVABLE_HOST, "127.0.0.2");
+        TestPeer owner = startPeer("127.0.0.3", "127.0.0.3");
+        introduceNode(owner, holder.node.address(), "127.0.0.1", "127.0.0.5", "127.0.0.2");
+        owner.sendTo(holder, PROBE);
+        assertThat(holder.takeDelivery()).isEqualTo(new TestPeer.Delivery(owner.node, PROBE));
+        assertThat(owner.disconnects).isEmpty();
+        assertThat(seed.deliveries).isEmpty();
+        assertThat(seed.disconnects).isEmpty();
     }
 
     @Test
@@ -136,20 +194,42 @@ class RoutingProtocolTest {
         CompletableFuture<String> conflict = new CompletableFuture<>();
         duplicate.network.setConflictHandler(
                 (address, ipAddress) -> conflict.complete(address + " " + ipAddress.getHostAddress()));
-        duplicate.network.send(seedAlias, PROBE);
+        duplicate.network.send(seedAlias, TRACKER_REQUEST);
         assertThat(conflict.get(30, TimeUnit.SECONDS)).isEqualTo(duplicate.node.address() + " 127.0.0.3");
         assertThat(seed.deliveries).isEmpty();
 
         NodeInfo substitute = new NodeInfo("127.0.0.3:" + port, "127.0.0.3", "/rack");
         duplicate.network.changeIdentity(substitute);
-        duplicate.network.send(seedAlias, PROBE);
+        duplicate.network.send(seedAlias, TRACKER_REQUEST);
         assertThat(seed.takeDelivery().sender()).isEqualTo(substitute);
     }
 
     private TestPeer connectToSeed(TestPeer peer) throws InterruptedException {
-        peer.network.send(seedAlias, PROBE);
-        assertThat(seed.takeDelivery()).isEqualTo(new TestPeer.Delivery(peer.node, PROBE));
+        peer.network.send(seedAlias, TRACKER_REQUEST);
+        assertThat(seed.takeDelivery()).isEqualTo(new TestPeer.Delivery(peer.node, TRACKER_REQUEST));
         return peer;
+    }
+
+    /** Connects to {@code receiver} as the node {@code address} with {@code ipAddresses}, and disconnects. */
+    private static void introduceNode(TestPeer receiver, String address, String... ipAddresses) throws Exception {
+        ByteBuf stream = Unpooled.buffer();
+        Preamble.writeTo(stream);
+        List<InetAddress> listed = Stream.of(ipAddresses)
+                .map(NetUtil::createInetAddressFromIpAddressString)
+                .toList();
+        for (Frame frame : List.of(
+                Frame.encodeHello(new NodeInfo(address, address, "/rack")),
+                new RoutingMessage.Introduction(1, listed).encodeFrame(),
+                Frame.encodeMessage(PROBE))) {
+            frame.writeHeaderAndBody(stream);
+            frame.release();
+        }
+        try (Socket socket = new Socket()) {
+            socket.connect(receiver.settings.bindAddress());
+            socket.getOutputStream().write(ByteBufUtil.getBytes(stream));
+            receiver.takeDelivery();
+        }
+        assertThat(receiver.takeDisconnect()).isEqualTo(address);
     }
 
     /** Repeats the send, as the state machines do after a disconnect. */
