@@ -75,3 +75,24 @@ another holder and reads the file. Removing one rule at a time fails these many 
 | A new tracker's wait | 5 |
 | Silent members that had sessions | 3 |
 | Unverified chunks | 1. It was 0 until the test dropped the chunks from the page cache and slowed the disk, so that the scrub outlasts the check |
+
+## A holder that dies during the check
+
+An owner's confirmation counted for as long as the check lasted. With one member of protocol 1 that is 10 to 20 s, and a
+holder that lost its power meanwhile stayed in the tracker's list for 6 s: the check passed 6.4 s after the power-off.
+
+| Option | Verdict |
+|---|---|
+| Count a confirmation only for 4 s | Not built. A renewal's horizon waits for puts that wait for disks, so at a peak 300 owners would never be fresh together |
+| Restart when a member stops answering or reporting | Kept. Alone it leaves the 3 s of a request's timeout, and 6 s for a member of protocol 1 |
+| Probe the members that ignore the request | Kept. Protocol 1 answers probes |
+| One more round once the evidence is complete | Kept, if the first took over 2 s. A healthy cluster still passes in one round |
+
+The two gaps above are closed by trusting less. An idle last report no longer excuses a silent member, since any two silent
+members can be an owner and its holder; with two or more dead workers, operators dismiss each once. Trackers without a roster
+no longer count, so the seeds must be upgraded first. What remains is an owner of protocol 1 that no upgraded node has ever
+heard of, and all of whose reachable holders use protocol 1: no node that can be asked knows that it exists.
+
+Every simulator seed now runs checks beside its faults (`HealthObserver`).
+Its first 4,000 seeds had ten violations, all from flipped bits that no read had found yet. No check can know of those, so
+they are exempt.

@@ -145,6 +145,7 @@ final class FaultInjector {
             case FAILING_DISK -> node.disk.failing = active;
             case FULL_MEMORY -> node.localMemory.full = active;
             case BIT_FLIPS -> {
+                node.silentlyCorrupt = true;
                 node.disk.corruptSlots(0.2);
                 node.cleanCopies.corruptSlots(0.2);
             }

@@ -44,7 +44,9 @@ public final class SeededSimulation {
     public static long run(long seed) {
         SeededSimulation simulation = new SeededSimulation(seed);
         simulation.createCluster();
+        HealthObserver healthObserver = new HealthObserver(simulation.queue, simulation.network, simulation.nodes);
         simulation.runSafetyPhase();
+        healthObserver.stop();
         simulation.runLivenessPhase();
         return simulation.queue.getDigest();
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** After the health check has passed, the loss of one more holder must leave the file readable. */
@@ -84,9 +85,65 @@ class HealthCheckTest {
     }
 
     @Test
-    void idleMembersThatAreDownDoNotBlock() {
-        cluster.nodes.subList(1, 3).forEach(cluster::killNode);
+    void onlyMemberThatIsDownDoesNotBlock() {
+        cluster.killNode(holder);
         assertThat(cluster.waitUntilHealthy(tracker, 15)).isEmpty();
+    }
+
+    /** The tracker last saw the owner idle, and the only holder that can be asked has lost its lease. */
+    @Test
+    void waitsForIdleMemberThatSpilledWithoutTracker() {
+        tracker.blockedPeers = List.of(cluster.owner);
+        cluster.queue.runFor(10 * SECOND);
+        cluster.writeFile();
+        tracker.blockedPeers = cluster.nodes.subList(2, 6);
+        holder.blockedPeers = tracker.blockedPeers;
+        cluster.rebootNode(holder);
+        assertThat(cluster.waitUntilHealthy(holder, 40)).anyMatch(obstacle -> obstacle.startsWith("n5 is down"));
+    }
+
+    @Test
+    void doesNotTrustTrackersWithoutRoster() {
+        cluster.network.interceptor = (receiver, message, delivery) -> {
+            if (message instanceof PeerMessage.SummaryReply reply) {
+                PeerMessage old =
+                        new PeerMessage.SummaryReply(reply.requestId(), reply.load(), reply.summaries(), null);
+                receiver.execute(core -> core.getPeerListener().onMessage(tracker.info, old));
+            } else {
+                delivery.run();
+            }
+        };
+        assertThat(cluster.waitUntilHealthy(holder, 60))
+                .singleElement()
+                .asString()
+                .contains("upgrade the seeds first");
+    }
+
+    /** One member of peer protocol 1 makes the check last about 10 s, and a holder loses its power during that time. */
+    @ParameterizedTest
+    @CsvSource({"2, 4", "2, 6", "2, 8", "2, 9", "3, 4", "3, 6", "3, 8", "3, 9"})
+    void restartsWhenHolderDiesDuringCheck(int deadIndex, int delaySeconds) {
+        cluster.writeFile();
+        cluster.network.interceptor = (receiver, message, delivery) -> {
+            if (!(message instanceof PeerMessage.HealthRequest && receiver == cluster.nodes.get(2))) {
+                delivery.run();
+            }
+        };
+        SimulatedNode dead = cluster.nodes.get(deadIndex);
+        cluster.queue.schedule(delaySeconds * SECOND, () -> {
+            dead.poweredOff = true;
+            cluster.killNode(dead);
+        });
+        assertThat(cluster.waitUntilHealthy(holder, 40))
+                .isEqualTo(
+                        deadIndex == 2
+                                ? List.of()
+                                : List.of(
+                                        "n3 is down and may own chunks; if it is gone for good, run 'spongepool dismiss n3'"));
+        assertThat(dead.process.isAlive()).isFalse();
+        cluster.killNode(cluster.nodes.get(4));
+        cluster.readFile();
+        assertThat(cluster.failures).isEmpty();
     }
 
     @Test
@@ -102,9 +159,9 @@ class HealthCheckTest {
         cluster.writeFile();
         List.of(cluster.owner, holder).forEach(cluster::killNode);
         assertThat(cluster.waitUntilHealthy(tracker, 100))
-                .singleElement()
-                .asString()
-                .contains("spongepool dismiss n5");
+                .satisfiesExactly(
+                        obstacle -> assertThat(obstacle).contains("spongepool dismiss n1"),
+                        obstacle -> assertThat(obstacle).contains("spongepool dismiss n5"));
         assertThat(cluster.<String>callCluster(tracker, (admin, callback) -> admin.dismissMember("n5", callback)))
                 .isEqualTo("Dismissed n5");
         assertThat(cluster.waitUntilHealthy(tracker, 5)).isEmpty();

@@ -11,7 +11,6 @@ import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.Roster;
-import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.status.Text;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,11 +28,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The members are those that any tracker lists or remembers, and the owners of any member's held chunks.
- *   <li>The proof starts when all members have answered or timed out, and again after any restart.
+ *   <li>The proof starts when all members have answered or timed out, and again whenever one restarts or falls silent.
  *   <li>Each member compares its chunks with its holders' inventories, and confirms that nothing is missing.
  *   <li>A member that cannot be asked, such as one of peer protocol 1, must report no degraded stripe to a tracker for
  *       longer than a lease renewal takes.
- *   <li>A silent member is ignored only if no holder names it, and it was idle or every possible holder has answered.
+ *   <li>A silent member is ignored only if every other member has answered, and none of them holds its chunks.
+ *   <li>If that took long, the first answers are outdated. All members then answer once more.
  * </ol>
  */
 final class HealthCheck {
@@ -41,6 +41,9 @@ final class HealthCheck {
 
     /** Exceeds the renewal interval of 5 s, the timeout of a renewal, and a pause too short to expire a report. */
     private static final long RENEWAL_NANOS = 14 * Durations.SECOND;
+
+    /** How old the first answers may be at the end, without a confirmation. */
+    private static final long MAX_ROUND_NANOS = 2 * Durations.SECOND;
 
     private final NodeContext context;
     private final RequestTable requests;
@@ -57,6 +60,8 @@ final class HealthCheck {
 
     /** Evidence from before this time does not count. */
     private long startNanos;
+    /** When the evidence became complete, or {@link Durations#NEVER}. Members' answers must then be later than this. */
+    private long confirmationStartNanos = Durations.NEVER;
 
     HealthCheck(NodeContext context, RequestTable requests, Membership membership) {
         this.context = context;
@@ -78,13 +83,35 @@ final class HealthCheck {
         if (!stable || !obstacles.isEmpty()) {
             startNanos = context.getNanos();
         }
-        members.values().forEach(member -> startNanos = Math.max(startNanos, member.getRestartNanos()));
+        members.values().forEach(member -> startNanos = Math.max(startNanos, member.getChangeNanos()));
         stable = obstacles.isEmpty();
         if (stable) {
             obstacles = listMissingEvidence(currentView);
         }
-        members.values().forEach(member -> member.sendRequest(requests, startNanos));
+        if (!obstacles.isEmpty() || confirmationStartNanos < startNanos) {
+            confirmationStartNanos = Durations.NEVER;
+        }
+        if (obstacles.isEmpty()) {
+            if (confirmationStartNanos == Durations.NEVER && context.getNanos() - startNanos > MAX_ROUND_NANOS) {
+                confirmationStartNanos = context.getNanos();
+            }
+            obstacles = listPendingMembers();
+        }
+        members.values().forEach(member -> member.sendRequest(requests, getRoundStartNanos()));
         return new HealthVerdict(obstacles, countRemainingWork());
+    }
+
+    private long getRoundStartNanos() {
+        return Math.max(startNanos, confirmationStartNanos);
+    }
+
+    private List<String> listPendingMembers() {
+        return members.values().stream()
+                .filter(member -> member.getAnswer() == null
+                        ? member.isAwaitingProbe(getRoundStartNanos())
+                        : !member.hasReconciledAfter(getRoundStartNanos()))
+                .map(member -> member.getAddress() + " is checking its holders")
+                .toList();
     }
 
     private void fetchView() {
@@ -119,18 +146,17 @@ final class HealthCheck {
                 .map(HeldChunks.LeaseOwner::address)
                 .filter(address -> !address.isEmpty())
                 .forEach(listed::add);
+        currentView
+                .listSilentMembers()
+                .forEach(silent -> listed.add(silent.node().address()));
         listed.forEach(this::getOrCreateMember);
+        // A dismissed or drained member may have held chunks until just now.
+        if (members.keySet().retainAll(listed)) {
+            stable = false;
+        }
         members.values().stream()
                 .filter(member -> !reporting.contains(member.getAddress()))
-                .forEach(member -> member.recordSilence(member.isIdle()));
-        for (SilentMember silent : currentView.listSilentMembers()) {
-            listed.add(silent.node().address());
-            getOrCreateMember(silent.node().address()).recordSilence(silent.idle());
-        }
-        // Without a roster, a member that is no longer listed has not been dismissed but forgotten.
-        if (currentView.roster() != null) {
-            members.keySet().retainAll(listed);
-        }
+                .forEach(MemberEvidence::recordSilence);
     }
 
     /** Lists the conditions under which a holder's inventory may still shrink without a fault. */
@@ -163,12 +189,13 @@ final class HealthCheck {
             }
         }
         Roster roster = currentView.roster();
-        long historyNanos =
-                roster == null ? context.getNanos() - startNanos : roster.historyMillis() * Durations.MILLISECOND;
         // If no other holder names its owners, a new tracker must outlast a restart and a cached DNS entry.
         long requiredNanos =
                 unansweredCount == 0 && members.size() > 1 ? reportLifetimeNanos : Membership.RESTART_NANOS;
-        if (historyNanos < requiredNanos && !context.settings.getSeeds().isEmpty()) {
+        if (roster == null && !context.settings.getSeeds().isEmpty()) {
+            obstacles.add(
+                    "Only trackers of release 0.1.0 answer, and they forget silent nodes; upgrade the seeds first");
+        } else if (roster != null && roster.historyMillis() * Durations.MILLISECOND < requiredNanos) {
             obstacles.add("The trackers may not have heard from every member yet");
         }
         return obstacles;
@@ -180,7 +207,9 @@ final class HealthCheck {
             return address + " has " + Text.formatCount(countDegradedStripes(member), "degraded stripe");
         }
         if (member.getAnswer() != null) {
-            return member.hasReconciledAfter(startNanos) ? null : address + " is checking its holders";
+            return member.hasReconciledAfter(startNanos) || confirmationStartNanos >= startNanos
+                    ? null
+                    : address + " is checking its holders";
         }
         NodeSummary summary = member.getSummary();
         if (summary != null) {
@@ -190,7 +219,8 @@ final class HealthCheck {
                     : "Observing the reports of " + address
                             + ", which runs an older release or is unreachable from here";
         }
-        return member.isIdle() || unansweredCount == 1
+        // Its last report proves nothing: it may have started to spill since, to members that do not answer either.
+        return unansweredCount == 1
                 ? null
                 : address + " is down and may own chunks; if it is gone for good, run 'spongepool dismiss " + address
                         + "'";

@@ -23,8 +23,11 @@ final class MemberEvidence {
     private @Nullable NodeSummary summary;
     private long cleanReportStartNanos = Durations.NEVER;
     private long incarnation;
-    private long restartNanos = Durations.NEVER;
-    private boolean idle;
+    private long changeNanos = Durations.NEVER;
+
+    private boolean probing;
+    /** When the last probe was sent, if it was answered. */
+    private long probeRequestNanos = Durations.NEVER;
 
     MemberEvidence(NodeContext context, String address) {
         this.context = context;
@@ -50,14 +53,14 @@ final class MemberEvidence {
         return getAnswer() == null && !requestFailed;
     }
 
-    /** Returns whether the member had no session when it was last heard of. */
-    boolean isIdle() {
-        return idle;
+    /** Returns when the check last saw the member start a new process, or stop answering or reporting. */
+    long getChangeNanos() {
+        return changeNanos;
     }
 
-    /** Returns when the check last saw a new process of the member. */
-    long getRestartNanos() {
-        return restartNanos;
+    /** Returns whether the member answers probes, but none so far that was sent after {@code startNanos}. */
+    boolean isAwaitingProbe(long startNanos) {
+        return probeRequestNanos != Durations.NEVER && probeRequestNanos < startNanos;
     }
 
     /** Returns whether the answer is from a comparison with all holders that started after {@code startNanos}. */
@@ -76,11 +79,10 @@ final class MemberEvidence {
         if (summary == null || report.load().incarnation() != summary.load().incarnation()) {
             cleanReportStartNanos = Durations.NEVER;
         }
-        if (getAnswer() == null && requestFailed) {
+        if (getAnswer() == null && requestFailed && probeRequestNanos == Durations.NEVER) {
             recordIncarnation(report.load().incarnation());
         }
         summary = report;
-        idle = report.sessionCount() == 0;
         if (report.degradedStripeCount() > 0) {
             cleanReportStartNanos = Durations.NEVER;
         } else if (cleanReportStartNanos == Durations.NEVER) {
@@ -88,13 +90,18 @@ final class MemberEvidence {
         }
     }
 
-    void recordSilence(boolean lastReportIdle) {
+    void recordSilence() {
+        if (summary != null) {
+            changeNanos = context.getNanos();
+        }
         summary = null;
-        idle = lastReportIdle;
     }
 
     /** Asks the member, unless a request is in flight. A mark from before {@code startNanos} is replaced. */
     void sendRequest(RequestTable requests, long startNanos) {
+        if (getAnswer() == null) {
+            sendProbe(requests);
+        }
         if (requesting) {
             return;
         }
@@ -103,6 +110,9 @@ final class MemberEvidence {
         long requestedMark = markRequestNanos >= startNanos ? sequenceMark : Reconciliation.NO_MARK;
         requests.sendToSeed(address, id -> new PeerMessage.HealthRequest(id, requestedMark), reply -> {
             requesting = false;
+            if (answer != null && reply == null) {
+                changeNanos = context.getNanos();
+            }
             answer = reply instanceof PeerMessage.HealthReply health ? health : null;
             answerRequestNanos = requestNanos;
             requestFailed = answer == null;
@@ -114,10 +124,28 @@ final class MemberEvidence {
         });
     }
 
+    /** A member of peer protocol 1 answers only this request, which shows that its chunks are still reachable. */
+    private void sendProbe(RequestTable requests) {
+        if (probing) {
+            return;
+        }
+        probing = true;
+        long requestNanos = context.getNanos();
+        requests.sendToSeed(address, PeerMessage.Probe::new, reply -> {
+            probing = false;
+            if (reply != null) {
+                recordIncarnation(reply.load().incarnation());
+            } else if (probeRequestNanos != Durations.NEVER) {
+                changeNanos = context.getNanos();
+            }
+            probeRequestNanos = reply == null ? Durations.NEVER : requestNanos;
+        });
+    }
+
     private void recordIncarnation(long value) {
         if (value != incarnation) {
             incarnation = value;
-            restartNanos = context.getNanos();
+            changeNanos = context.getNanos();
         }
     }
 }

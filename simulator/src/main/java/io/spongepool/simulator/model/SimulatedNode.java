@@ -62,6 +62,8 @@ public final class SimulatedNode implements EventLog {
     public long faultyUntilNanos = Durations.NEVER;
     /** Peers learn of the dead process only by a timeout. */
     public boolean poweredOff;
+    /** Bits have flipped, which nobody can know of before a read. */
+    public boolean silentlyCorrupt;
     /** A partial partition: messages to and from these nodes are lost. */
     public List<SimulatedNode> blockedPeers = List.of();
 
@@ -129,6 +131,11 @@ public final class SimulatedNode implements EventLog {
     /** Returns the memory that the node really lends. */
     public long getLentBytes() {
         return disk.getLentBytes() + cleanCopies.getUsedBytes();
+    }
+
+    /** Returns whether {@code owner} counts on a copy that this node cannot serve, because it is down or has lost it. */
+    public boolean lacksCommittedCopy(SimulatedNode owner) {
+        return audit.lacksCommittedCopy(owner);
     }
 
     SimulatedNode getPeer(String address) {

@@ -63,6 +63,13 @@ final class StorageAudit {
         }
     }
 
+    boolean lacksCommittedCopy(SimulatedNode owner) {
+        return committedPuts.values().stream()
+                .anyMatch(put -> put.owner() == owner
+                        && !(node.process.isAlive()
+                                && (node.silentlyCorrupt || copyCounts.containsKey(put.content()))));
+    }
+
     void addCopies(Content content, int delta) {
         storageChanged = true;
         if (copyCounts.merge(content, delta, Integer::sum) == 0) {

@@ -1,0 +1,27 @@
+# Proving who has answered
+
+## The problem
+
+Every host with Docker has 172.17.0.1, and nodes list all their IP addresses. An owner that was cut off dialed each seed,
+got no answer at its real address, and 250 ms later reached itself at the bridge address. A seed may be listed under an
+alias, so any node that answered counted, and the connection never failed. After a partition of 28 s the seeds' leases
+expired, and two members of a stripe were freed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Never dial an own address for a seed | Too narrow. A seed's name that resolves to another node sends the seed's chunks and renewals there in the same way |
+| Stop listing interfaces | Breaks hosts that reach the seed and each other on different networks, and released nodes still send the lists |
+| Remember the IP addresses at which another node answered | This was the previous design. It needed a failed dial for each wrong address, and exempted seeds |
+| Each attempt finishes its handshake before it gets the queue | Chosen |
+
+An alias is now a property of the message and not of the address: only requests to a tracker may use one, and only at an IP
+address of the host name. The list of mismatched addresses and the ranking of candidates are gone. A wrong node costs one
+handshake, and no queued message. A server that accepts and never answers delays the next attempt by 2 s.
+
+## The record layer
+
+Connections switched from TLS to hand-written AES-GCM records after the handshake ([peer-data-path.md](peer-data-path.md)).
+At 1,000 nodes its key exchange failed 132 connections, it had no forward secrecy within a connection, and its gain was
+within the noise. It is removed; a1537e9 added it.
