@@ -11,12 +11,16 @@ final class ErrorCheck {
     private static final long LEASE_LIMIT_MILLIS = 40_000;
 
     private static final long SAMPLE_WINDOW_MILLIS = 2_000;
+    /** A refusal takes up to one request timeout of 3 s, and is then thrown by the stream's next call. */
+    private static final long MAX_REFUSAL_DELAY_MILLIS = 5_000;
+    /** A session that has timed out does not wait for the node again. */
+    private static final long MAX_IMMEDIATE_FAILURE_MILLIS = 1_000;
     /** Covers the largest chunk, the writes in flight and the allocation unit of a disk. */
     private static final long MIN_FREE_BYTES = 64L << 20;
 
     private final History history;
     private final Report report;
-    /** The task's session has timed out, after which all of its calls fail. */
+    /** The task's session has timed out, after which its calls fail at once. */
     private boolean sessionUnusable;
 
     ErrorCheck(History history, Report report) {
@@ -39,11 +43,15 @@ final class ErrorCheck {
         switch (error.split(":", 2)[0]) {
             case "CapacityExceededException" -> {
                 rule = Report.Rule.P4;
-                permitted = isClusterFull(call, Math.min(unacknowledgedMillis, call.getStartMillis()));
+                long appendMillis = Math.max(unacknowledgedMillis, call.getStartMillis() - MAX_REFUSAL_DELAY_MILLIS);
+                permitted = isClusterFull(call, Math.min(appendMillis, call.getStartMillis()));
             }
             case "NodeUnavailableException" -> {
-                sessionUnusable |= ownerFaults.stream().anyMatch(fault -> isNodeUnresponsive(fault, call));
-                permitted = sessionUnusable;
+                boolean timedOut = ownerFaults.stream().anyMatch(fault -> isNodeUnresponsive(fault, call));
+                permitted = timedOut
+                        || (sessionUnusable
+                                && call.getEndMillis() - call.getStartMillis() <= MAX_IMMEDIATE_FAILURE_MILLIS);
+                sessionUnusable |= timedOut;
             }
             case "DataUnavailableException" ->
                 permitted = hasDoubleFault(faults, call.getNodeIndex())
@@ -55,6 +63,11 @@ final class ErrorCheck {
         } else {
             report.addViolation(rule, call + " failed with " + error);
         }
+    }
+
+    /** Records that the node has acknowledged the task's bytes, which shows that the session has not timed out. */
+    void recordAcknowledgment() {
+        sessionUnusable = false;
     }
 
     private static boolean isNodeUnresponsive(Interval ownerFault, Interval call) {

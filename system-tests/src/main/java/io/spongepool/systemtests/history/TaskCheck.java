@@ -61,6 +61,9 @@ final class TaskCheck {
             } else if (call.getOperation() == Operation.WRITE && result.phase() == Event.Phase.OK) {
                 applyWrite(call, file);
             } else if (call.getOperation() == Operation.SYNC && result.phase() == Event.Phase.OK) {
+                if (file.unacknowledgedMillis != Long.MAX_VALUE) {
+                    errorCheck.recordAcknowledgment();
+                }
                 file.unacknowledgedMillis = Long.MAX_VALUE;
             }
         }

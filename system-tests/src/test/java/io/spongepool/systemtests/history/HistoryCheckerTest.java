@@ -110,27 +110,34 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true,", "false, P1"})
-    void permitsErrorsAfterPauseOnlyInSessionThatHasTimedOut(boolean timedOut, Report.Rule rule) {
+    @CsvSource({"true, false, 0,", "false, false, 0, P1", "true, true, 0, P1", "true, false, 2, P1"})
+    void permitsErrorsAfterPauseOnlyInSessionThatHasTimedOut(
+            boolean timedOut, boolean acknowledged, long callSeconds, Report.Rule rule) {
         addFault(Event.Phase.BEGIN, Operation.PAUSE, 0, "machine-0");
         nowMillis += 60_000;
         if (timedOut) {
             addRead(0, 0, "NodeUnavailableException");
         }
         addFault(Event.Phase.OK, Operation.PAUSE, 0, "machine-0");
-        addCall(Operation.CREATE, new Event.Extent(2, 0, 0, 0), Event.Extent.NONE, "NodeUnavailableException");
+        if (acknowledged) {
+            addCall(Operation.SYNC, new Event.Extent(1, 0, 0, 0), Event.Extent.NONE, "");
+        }
+        addEvent(Event.Phase.BEGIN, Operation.CREATE, 0, TASK, new Event.Extent(2, 0, 0, 0), "");
+        nowMillis += callSeconds * 1000;
+        addEvent(Event.Phase.ERROR, Operation.CREATE, 0, TASK, Event.Extent.NONE, "NodeUnavailableException");
         assertViolations(rule);
     }
 
     @ParameterizedTest
-    @CsvSource({"false,", "true, P4"})
-    void permitsRefusalAfterPartitionOnlyOfEarlierAppend(boolean acknowledged, Report.Rule rule) {
+    @CsvSource({"false, 0,", "true, 0, P4", "false, 6, P4"})
+    void permitsRefusalAfterPartitionOnlyOfEarlierAppend(boolean acknowledged, long delaySeconds, Report.Rule rule) {
         Event.Extent file = new Event.Extent(1, 0, 0, 0);
         addSample(1, Map.of());
         addSample(2, Map.of());
         addFault(Event.Phase.BEGIN, Operation.PARTITION, 0, "machine-0");
         nowMillis += 10_000;
         addFault(Event.Phase.OK, Operation.PARTITION, 0, "machine-0");
+        nowMillis += delaySeconds * 1000;
         if (acknowledged) {
             addCall(Operation.SYNC, file, Event.Extent.NONE, "");
         }
