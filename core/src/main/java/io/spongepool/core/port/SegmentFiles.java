@@ -1,0 +1,128 @@
+package io.spongepool.core.port;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The system calls on the segment files of one disk directory. It has no policy, retries or timeouts.
+ *
+ * <p>Methods are called on the core executor and do not block, except for {@link #isResident}. Each callback runs there
+ * exactly once, as a later task, and never while the disk hangs. Operations run concurrently unless stated otherwise.
+ * The ranges of all operations but {@link #read} are multiples of {@link DiskStore#BLOCK_BYTES}.
+ *
+ * <p>A failure is {@code NO_SPACE} for a full file system or quota, {@code TRANSIENT} if the process lacks descriptors
+ * or memory, and otherwise {@code UNAVAILABLE}, as for a missing file or a device error.
+ */
+public interface SegmentFiles {
+    /**
+     * A locked directory.
+     *
+     * @param deviceId equal for all directories whose requests share a disk
+     * @param fileSystemId equal for all directories that share their free space
+     * @param spaceLags the file system may report written bytes as free until its next commit
+     */
+    record Attachment(String deviceId, String fileSystemId, boolean spaceLags, Sample sample) {}
+
+    /**
+     * The state of the file system and the device.
+     *
+     * @param sizeBytes the size that {@code df} shows
+     * @param freeBytes the space that the node may use, with dirty pages counted as used
+     * @param dirtyLimitBytes the hard limit on the dirty pages of the device, or {@code Long.MAX_VALUE} if unknown
+     * @param counters null without a block device
+     */
+    record Sample(
+            long sizeBytes,
+            long freeBytes,
+            long dirtyLimitBytes,
+            @Nullable Counters counters) {}
+
+    /** The completed I/O of all processes and the kernel since boot, and the time with requests in the device. */
+    record Counters(long readBytes, long writtenBytes, long busyMillis) {}
+
+    /**
+     * What was found before the core started. The wait for a hung disk is bounded.
+     *
+     * @param segmentLengths by segment id, or empty if the directory could not be listed
+     * @param attachment empty if the directory could not be locked, for the cause in {@code failureReason}
+     */
+    record InitialState(
+            Optional<Map<Long, Integer>> segmentLengths, Optional<Attachment> attachment, String failureReason) {}
+
+    record Range(int offset, int length) {
+        public int getEnd() {
+            return offset + length;
+        }
+    }
+
+    /** Returns the directory's name for messages. */
+    String getName();
+
+    InitialState getInitialState();
+
+    /** Lists the lengths of the segments by id. It needs no lock, and fails if the disk is not mounted. */
+    void listSegments(Callback<Map<Long, Integer>> callback);
+
+    /** Creates and locks the directory if necessary. It fails if the disk is not mounted. */
+    void attach(Callback<Attachment> callback);
+
+    /** Closes all descriptors, so that the disk can be unmounted. Until the next attach, none is kept open. */
+    void detach();
+
+    /** Fails if the directory is not the attached one or not writable. It causes no device I/O. */
+    void takeSample(Callback<Sample> callback);
+
+    /** Writes one block of a temporary file to the device. */
+    void writeTestBlock(Callback<Boolean> callback);
+
+    /** Writes a temporary file of up to {@code maxFileBytes} for under a second. The result is in bytes per second. */
+    void measureWriteRate(long maxFileBytes, Callback<Long> callback);
+
+    /**
+     * Copies {@code slots} to consecutive dirty pages, each padded to {@link DiskStore#getSlotBytes}, and releases them.
+     * It creates the file if {@code offset} is 0. The kernel delays it at the dirty limit. A segment has one write at a
+     * time, at its end.
+     */
+    void write(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback);
+
+    /** Announces that a segment gets no more writes, so that the file system frees what it allocated ahead. */
+    void seal(long segmentId);
+
+    /** Reads from the page cache. Missing pages are read from the device, without read-ahead. */
+    void read(long segmentId, Range range, Callback<Payload> callback);
+
+    /**
+     * Submits the dirty pages of a range to the device, and completes when all of its pages are written. Calls are
+     * submitted and completed in order, and one is submitted without waiting for the previous one to complete. After a
+     * failure, any page of the segment that was dirty may be clean and not on the disk.
+     */
+    void writeBack(long segmentId, Range range, Callback<Boolean> callback);
+
+    /** Submits reads of a range's missing pages, in the order of the calls, and completes when they are cached. */
+    void load(long segmentId, Range range, Callback<Boolean> callback);
+
+    /** Moves the cached pages of a range to the active list, so that pages that are read once are reclaimed first. */
+    void activate(long segmentId, Range range);
+
+    /**
+     * Drops the clean pages of {@code ranges}. A large page stays unless one range covers it. The result has those of
+     * {@code ranges} that still have a cached page, and the count of such bytes.
+     */
+    void drop(long segmentId, List<Range> ranges, Callback<Map<Range, Integer>> callback);
+
+    /** The result tells for each of {@code offsets} whether its page is cached. */
+    void findResidentPages(long segmentId, int[] offsets, Callback<boolean[]> callback);
+
+    /** Returns whether the page at {@code offset} is cached. It blocks, and is for start-up only. */
+    boolean isResident(long segmentId, int offset);
+
+    /** Frees the pages and the space of {@code ranges}. It fails unless the directory is attached. */
+    void punch(long segmentId, List<Range> ranges, Callback<Boolean> callback);
+
+    /** Deletes a segment, if it exists, and discards its dirty pages. It fails unless the directory is attached. */
+    void unlink(long segmentId, Callback<Boolean> callback);
+}
