@@ -206,6 +206,18 @@ class InterleavingTest {
         verifyFileAndCleanup();
     }
 
+    @Test
+    void readErrorsOnAllHoldersFreeNothing() {
+        writeFileOnNewCluster(5);
+        List<SimulatedNode> holders = nodes.subList(1, 5);
+        evictAndTimeOutReads(holders);
+        holders.forEach(holder -> holder.disk.readFailureKind = Failure.Kind.UNAVAILABLE);
+        queue.runFor(20 * SECOND);
+        holders.forEach(holder -> holder.disk.failing = false);
+        queue.runFor(20 * SECOND);
+        verifyFileAndCleanup();
+    }
+
     private void evictAndTimeOutReads(List<SimulatedNode> holders) {
         holders.forEach(holder -> holder.execute(core -> core.getAdminService().setLendLimit(0)));
         queue.runFor(5 * SECOND);

@@ -10,6 +10,8 @@ public record Failure(Kind kind, String message) {
         UNAVAILABLE,
         /** A disk has not completed a read in time. The bytes may be intact. */
         TIMEOUT,
+        /** The process lacks descriptors or memory now. It says nothing about the bytes or the device. */
+        TRANSIENT,
         /** The session has ended, or the node lost its metadata. */
         UNKNOWN_SESSION,
         UNKNOWN_FILE,

@@ -21,10 +21,10 @@ final class HeldCopy {
     long address;
     /** The copy counts as lent memory. */
     boolean inMemory;
-    /** The copy existed when a pass of {@link PeriodicScrubber} started. */
+    /** The copy existed when a pass of {@link Scrubber} started. */
     boolean seenByScrubber;
-    /** The last read timed out. */
-    boolean timedOut;
+    /** The last read failed or timed out. */
+    boolean unreadable;
     /** The disk has refused the copy, which exists only until the kernel drops its pages. */
     boolean writeBackFailed;
 
@@ -53,7 +53,7 @@ final class HeldCopy {
 
     /** Inventories omit such a copy, so that its owner repairs it, but reads are still tried. */
     boolean isUnreliable() {
-        return timedOut || writeBackFailed;
+        return unreadable || writeBackFailed;
     }
 
     LogRecord toRecord() {

@@ -17,7 +17,7 @@ final class HeldCopyStore {
     /** The copies that are only on disk. */
     final ByteCounter diskBytes = new ByteCounter("held disk space");
 
-    /** Some disk copies may be unreadable. {@link DiskScrubber} clears this. */
+    /** Some disk copies may be unreadable. {@link Scrubber} clears this. */
     boolean diskSuspect;
 
     /** The bytes that owners have requested so far. */
@@ -74,7 +74,6 @@ final class HeldCopyStore {
                 copy,
                 Callback.of(
                         data -> {
-                            copy.state = HeldCopy.State.STORED;
                             Payload range = data.slice(offset, length);
                             data.release();
                             callback.onSuccess(range);
@@ -113,12 +112,12 @@ final class HeldCopyStore {
         }
         Callback<Payload> completion = Callback.of(
                 data -> {
-                    copy.timedOut = false;
+                    copy.unreadable = false;
                     callback.onSuccess(data);
                 },
                 failure -> {
-                    diskSuspect |= !copy.timedOut;
-                    copy.timedOut = failure.kind() == Failure.Kind.TIMEOUT;
+                    diskSuspect |= !copy.unreadable;
+                    copy.unreadable = true;
                     callback.onFailure(failure);
                 });
         if (copy.inMemory) {
@@ -144,6 +143,7 @@ final class HeldCopyStore {
                                 data.release();
                                 callback.onFailure(createMissingFailure(copy));
                             } else {
+                                copy.state = HeldCopy.State.STORED;
                                 callback.onSuccess(data);
                             }
                         }),

@@ -24,8 +24,7 @@ public final class Holder {
     private final CleanCopyHolder cleanCopies;
     private final Reclaimer reclaimer;
     private final Admission admission;
-    private final DiskScrubber diskScrubber;
-    private final PeriodicScrubber periodicScrubber;
+    private final Scrubber scrubber;
     private final ByteSemaphore memoryReadBuffers;
     private final ByteSemaphore diskReadBuffers;
 
@@ -37,8 +36,7 @@ public final class Holder {
         this.cleanCopies = new CleanCopyHolder(context, capacity);
         this.reclaimer = new Reclaimer(context, capacity, store, leases, cleanCopies);
         this.admission = new Admission(context, capacity, store, leases, reclaimer, cleanCopies);
-        this.diskScrubber = new DiskScrubber(context, store, leases);
-        this.periodicScrubber = new PeriodicScrubber(context, capacity, store, leases);
+        this.scrubber = new Scrubber(context, capacity, store, leases);
         this.memoryReadBuffers = new ByteSemaphore("memory read buffers", context.settings.getInboundBufferBytes() / 4);
         this.diskReadBuffers = new ByteSemaphore("disk read buffers", context.settings.getInboundBufferBytes() / 2);
     }
@@ -56,7 +54,7 @@ public final class Holder {
     }
 
     public HeldChunks describeHeldChunks() {
-        return new HeldChunks(leases.listOwners(), diskScrubber.countPendingCopies());
+        return new HeldChunks(leases.listOwners(), scrubber.countPendingCopies());
     }
 
     public long getHeldDiskBytes() {
@@ -84,8 +82,7 @@ public final class Holder {
         cleanCopies.expireOwners();
         admission.onTick();
         reclaimer.onTick();
-        diskScrubber.onTick();
-        periodicScrubber.onTick();
+        scrubber.onTick();
     }
 
     public void replay(LogRecord record) {

@@ -6,32 +6,40 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /**
- * Verifies long-held copies in memory and on disk, at most one per tick, so that silent corruption is repaired before a
- * rebuild needs the copy. Most spills are deleted before their first pass. See journal/storage-faults.md.
+ * Verifies held copies, one at a time: all of them after a restart or a disk error, and long-held ones periodically. No
+ * task reads parity, so nothing else finds its loss before a rebuild needs it. A read error is no evidence of a loss:
+ * the copy leaves the inventory, and stays until it is readable again or its owner has repaired it. See
+ * journal/storage-faults.md.
  */
-final class PeriodicScrubber {
+final class Scrubber {
+    private static final long RETRY_INTERVAL_NANOS = 5 * Durations.SECOND;
     private static final long MIN_PASS_INTERVAL_NANOS = 600 * Durations.SECOND;
 
-    /** Keeps a node that is always busy from never verifying a copy. */
-    private static final long BUSY_READ_INTERVAL_NANOS = 2 * Durations.SECOND;
+    /** The extra delay of periodic reads on a busy node. */
+    private static final long BUSY_DELAY_NANOS = 2 * Durations.SECOND;
 
-    /** Limits the reads to 5% of the disk's time. */
+    /** Limits the periodic reads to 5% of the disk's time. Suspect copies get half of it. */
     private static final int DELAY_TO_READ_TIME_RATIO = 19;
 
     private final NodeContext context;
     private final Capacity capacity;
     private final HeldCopyStore store;
     private final LeaseTable leases;
-    private Queue<HeldCopy> queue = new ArrayDeque<>();
+    private final Queue<HeldCopy> suspectCopies = new ArrayDeque<>();
+    private final Queue<HeldCopy> unreadableCopies = new ArrayDeque<>();
+    private final Queue<HeldCopy> longHeldCopies = new ArrayDeque<>();
     private boolean reading;
+    private int failedDirectoryCount;
+    private long retryNanos;
     private long nextPassNanos;
-    private long nextReadNanos;
+    private long nextPeriodicReadNanos;
     private long previousTrafficBytes;
 
-    PeriodicScrubber(NodeContext context, Capacity capacity, HeldCopyStore store, LeaseTable leases) {
+    Scrubber(NodeContext context, Capacity capacity, HeldCopyStore store, LeaseTable leases) {
         this.context = context;
         this.capacity = capacity;
         this.store = store;
@@ -39,64 +47,112 @@ final class PeriodicScrubber {
     }
 
     void onTick() {
-        long nowNanos = context.getNanos();
-        if (queue.isEmpty() && nowNanos >= nextPassNanos) {
-            nextPassNanos = nowNanos + MIN_PASS_INTERVAL_NANOS;
-            queue = selectLongHeldCopies();
-        }
-        while (!queue.isEmpty() && queue.element().state == HeldCopy.State.FREED) {
-            queue.remove();
-        }
-        if (queue.isEmpty()) {
+        int previousCount = failedDirectoryCount;
+        failedDirectoryCount = context.environment.disk().countFailedDirectories();
+        store.diskSuspect |= failedDirectoryCount > previousCount;
+        boolean busy = updateTraffic();
+        if (reading) {
             return;
         }
-        long trafficBytes = getTrafficBytes();
-        boolean busy = trafficBytes != previousTrafficBytes
-                || (queue.element().isOnlyOnDisk()
-                        && (capacity.isDiskBusy() || context.environment.disk().isContended()));
-        previousTrafficBytes = trafficBytes;
-        if (!reading && nowNanos >= nextReadNanos + (busy ? BUSY_READ_INTERVAL_NANOS : 0)) {
-            verifyCopy(queue.remove(), nowNanos);
+        if (store.diskSuspect) {
+            store.diskSuspect = false;
+            suspectCopies.addAll(listStoredCopies());
+            unreadableCopies.clear();
+        } else if (context.getNanos() >= retryNanos) {
+            suspectCopies.addAll(unreadableCopies);
+            unreadableCopies.clear();
+        }
+        verifyNextSuspectCopy();
+        if (!reading) {
+            verifyNextLongHeldCopy(busy);
         }
     }
 
-    /** Returns the copies that the previous call has seen too. */
-    private Queue<HeldCopy> selectLongHeldCopies() {
-        Queue<HeldCopy> copies = new ArrayDeque<>();
-        for (Lease lease : leases.getLeases()) {
-            for (HeldCopy copy : lease.copies.values()) {
+    /** Returns an upper bound on the copies that have not been read since the last restart or disk error. */
+    int countPendingCopies() {
+        return store.diskSuspect ? (int) leases.countCopies() : suspectCopies.size();
+    }
+
+    private void verifyNextSuspectCopy() {
+        reading = skipFreedCopies(suspectCopies);
+        if (reading) {
+            long startNanos = context.getNanos();
+            verifyCopy(suspectCopies.element(), () -> {
+                suspectCopies.remove();
+                context.schedule(
+                        Math.min(context.getNanos() - startNanos, Durations.SECOND), this::verifyNextSuspectCopy);
+            });
+        }
+    }
+
+    private void verifyNextLongHeldCopy(boolean nodeBusy) {
+        long startNanos = context.getNanos();
+        if (longHeldCopies.isEmpty() && startNanos >= nextPassNanos) {
+            nextPassNanos = startNanos + MIN_PASS_INTERVAL_NANOS;
+            // Most spills are deleted before their second pass.
+            for (HeldCopy copy : listStoredCopies()) {
                 if (copy.seenByScrubber) {
-                    copies.add(copy);
+                    longHeldCopies.add(copy);
                 }
                 copy.seenByScrubber = true;
             }
         }
-        return copies;
+        if (!skipFreedCopies(longHeldCopies)) {
+            return;
+        }
+        boolean busy = nodeBusy
+                || (longHeldCopies.element().isOnlyOnDisk()
+                        && (capacity.isDiskBusy() || context.environment.disk().isContended()));
+        reading = startNanos >= nextPeriodicReadNanos + (busy ? BUSY_DELAY_NANOS : 0);
+        if (reading) {
+            verifyCopy(longHeldCopies.remove(), () -> {
+                reading = false;
+                long delayNanos = DELAY_TO_READ_TIME_RATIO * (context.getNanos() - startNanos);
+                nextPeriodicReadNanos = context.getNanos() + Math.min(delayNanos, MIN_PASS_INTERVAL_NANOS);
+            });
+        }
     }
 
-    private long getTrafficBytes() {
-        return store.servedBytes
-                + context.metrics.get(Metric.ADMITTED_BYTES_TOTAL)
-                + context.metrics.get(Metric.EVICTED_BYTES_TOTAL)
-                + context.metrics.get(Metric.APPENDED_BYTES_TOTAL)
-                + context.metrics.get(Metric.READ_BYTES_TOTAL);
-    }
-
-    /** The store frees a corrupt copy, and a read error starts {@link DiskScrubber}. */
-    private void verifyCopy(HeldCopy copy, long startNanos) {
-        reading = true;
-        Runnable finishRead = () -> {
-            reading = false;
-            long delayNanos = DELAY_TO_READ_TIME_RATIO * (context.getNanos() - startNanos);
-            nextReadNanos = context.getNanos() + Math.min(delayNanos, MIN_PASS_INTERVAL_NANOS);
-        };
+    private void verifyCopy(HeldCopy copy, Runnable onComplete) {
         store.readVerified(
                 copy,
                 Callback.of(
                         data -> {
+                            // The bytes may have come from the page cache, which the kernel can drop at any time.
+                            copy.writeBackFailed |= context.environment.disk().isInFailedDirectory(copy.address);
                             data.release();
-                            finishRead.run();
+                            onComplete.run();
                         },
-                        failure -> finishRead.run()));
+                        failure -> {
+                            unreadableCopies.add(copy);
+                            retryNanos = context.getNanos() + RETRY_INTERVAL_NANOS;
+                            onComplete.run();
+                        }));
+    }
+
+    /** Returns whether a stored copy is at the head of {@code queue} afterwards. */
+    private static boolean skipFreedCopies(Queue<HeldCopy> queue) {
+        while (!queue.isEmpty() && !queue.element().isStored()) {
+            queue.remove();
+        }
+        return !queue.isEmpty();
+    }
+
+    private List<HeldCopy> listStoredCopies() {
+        return leases.getLeases().stream()
+                .flatMap(lease -> lease.copies.values().stream())
+                .filter(HeldCopy::isStored)
+                .toList();
+    }
+
+    /** Returns whether the node has moved bytes since the previous call. */
+    private boolean updateTraffic() {
+        long previousBytes = previousTrafficBytes;
+        previousTrafficBytes = store.servedBytes
+                + context.metrics.get(Metric.ADMITTED_BYTES_TOTAL)
+                + context.metrics.get(Metric.EVICTED_BYTES_TOTAL)
+                + context.metrics.get(Metric.APPENDED_BYTES_TOTAL)
+                + context.metrics.get(Metric.READ_BYTES_TOTAL);
+        return previousTrafficBytes != previousBytes;
     }
 }

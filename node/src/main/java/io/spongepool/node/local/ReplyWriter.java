@@ -89,7 +89,7 @@ final class ReplyWriter {
     void sendFailure(FrameHeader request, Failure failure) {
         ErrorCode code = switch (failure.kind()) {
             case NO_SPACE -> ErrorCode.NO_SPACE;
-            case UNAVAILABLE, TIMEOUT -> ErrorCode.UNAVAILABLE;
+            case UNAVAILABLE, TIMEOUT, TRANSIENT -> ErrorCode.UNAVAILABLE;
             case UNKNOWN_SESSION -> ErrorCode.UNKNOWN_SESSION;
             case UNKNOWN_FILE -> ErrorCode.UNKNOWN_FILE;
             case ACCESS_DENIED -> ErrorCode.ACCESS_DENIED;

@@ -67,5 +67,5 @@ final class Libc {
 
     static native int getpagesize();
 
-    private static native String strerror(int errno);
+    static native String strerror(int errno);
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spongepool.node.os.ErrnoException;
 import io.spongepool.node.os.Mount;
+import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.ThreadPools;
@@ -77,6 +78,7 @@ final class DiskVolume {
     private final AtomicInteger checksSinceWrite = new AtomicInteger();
     private @Nullable FileStore fileStore;
     private long slotBytes;
+    private volatile boolean writeThrough;
 
     /** Attaches the directory in the background, since the disk may hang. */
     DiskVolume(DiskDirectory directory, SharedDisks disks, UnwrittenBytes unwrittenBytes, Duration ioTimeout) {
@@ -124,6 +126,13 @@ final class DiskVolume {
             }
             directory.writeRange(
                     segment, offset, buffers.stream().map(ByteBuffer::duplicate).toList());
+            if (writeThrough) {
+                try (NativeFile file = NativeFile.openReadOnly(segment.path)) {
+                    file.writeBackRange(offset, length);
+                } catch (IOException e) {
+                    throw new IOException(e.getMessage(), e);
+                }
+            }
         } catch (IOException e) {
             if (!ErrnoException.isOutOfSpace(e)) {
                 throw e;
@@ -188,6 +197,12 @@ final class DiskVolume {
     /** Excludes the directory from new writes until a later test write succeeds. */
     void recordFailure(IOException failure) {
         health.recordFailure(failure);
+    }
+
+    /** A test write may reuse a block that a full thin volume has already, so later writes wait for the device. */
+    void recordWriteBackFailure(IOException failure) {
+        writeThrough = true;
+        recordFailure(new IOException(failure.getMessage(), failure));
     }
 
     /** Starts the periodic checks, the first of which frees what was not restored. */

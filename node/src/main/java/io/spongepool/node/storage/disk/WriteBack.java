@@ -1,5 +1,6 @@
 package io.spongepool.node.storage.disk;
 
+import io.spongepool.node.os.ErrnoException;
 import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
@@ -224,9 +225,9 @@ final class WriteBack {
                     dropSlot(dirty.segment, slot, eviction);
                 }
             }
-        } else if (!dirty.slots.isEmpty()) {
-            // Otherwise all slots were freed meanwhile, and the file may be gone.
-            volume.recordFailure(failure);
+        } else if (!dirty.slots.isEmpty() && !ErrnoException.isTransient(failure)) {
+            // Otherwise the batch is repeated, or all slots were freed meanwhile and the file may be gone.
+            volume.recordWriteBackFailure(failure);
             failSegment(dirty);
         }
     }
