@@ -66,7 +66,7 @@ final class GeneratedCluster implements StatusSource {
                 : List.of();
         return new NodeSummary(
                 createNode(index),
-                new Load(1, reclaiming ? 0 : 10L << 30, 0, 0, 1L << 40, 0, 0, 1, 0),
+                new Load(1, reclaiming ? 0 : 10L << 30, 0, 0, 1L << 40, 0, 0, 1, 0, 0),
                 reclaiming ? HolderState.RECLAIMING : HolderState.ACTIVE,
                 lentBytes,
                 0,

@@ -132,7 +132,7 @@ final class FaultInjector {
                         .setPoolLimits(
                                 node.hardware.poolBytes() * (active ? queue.random.nextInt(2) : 2) / 2,
                                 node.hardware.dirtyBytes()));
-            case SLOW_DISK -> node.disk.slowdownFactor = active ? 2 + queue.random.nextInt(4) : 1;
+            case SLOW_DISK -> node.disk.device.slowdownFactor = active ? 2 + queue.random.nextInt(4) : 1;
             case MEMORY_PRESSURE -> {
                 // The kernel takes the clean pages before the node has noticed anything.
                 node.disk.dropCleanSlots(queue.random.nextDouble());

@@ -3,40 +3,55 @@ package io.spongepool.simulator;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.Tier;
 import io.spongepool.simulator.model.SimulatedNode;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** The nodes after a {@link ScaleSimulation} whose tasks took {@code spillNanos}. */
-record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Long> spillNanos) {
+/** The nodes and tasks after a {@link ScaleSimulation} that lasted {@code seconds}. */
+record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<MergeTask> tasks, double seconds) {
+    /** The benchmarks' baseline reads and writes this many bytes for each seek, in units of the seek time. */
+    private static final double BASELINE_EXTENT_SEEKS = 8;
+
+    /** The part of a disk's time that the baseline gets beside another job, as the benchmark measures it. */
+    private static final double BASELINE_BUSY_SHARE = 0.54;
+
     Map<String, Double> computeFigures() {
-        double spillSeconds = Collections.max(spillNanos) / 1e9;
         long totalBytes =
-                scenario.taskBytes().stream().mapToLong(bytes -> bytes).sum();
-        List<SimulatedNode> lenders = nodes.subList(scenario.taskBytes().size(), nodes.size());
+                scenario.tasks().stream().mapToLong(ScaleScenario.Task::bytes).sum();
+        Set<Integer> ownerIndexes =
+                scenario.tasks().stream().map(ScaleScenario.Task::workerIndex).collect(Collectors.toSet());
+        List<SimulatedNode> lenders = IntStream.range(0, nodes.size())
+                .filter(index -> !ownerIndexes.contains(index))
+                .mapToObj(nodes::get)
+                .toList();
         List<SimulatedNode> nonTrackers = nodes.subList(0, nodes.size() - ScaleSimulation.TRACKER_COUNT);
         SimulatedNode tracker = nodes.get(nodes.size() - 1);
         var admittedBytes = computeStatistics(lenders, node -> node.getStatus().get(Metric.ADMITTED_BYTES_TOTAL));
         var peerCounts = computeStatistics(nonTrackers, node -> node.traffic.peers.size());
         var controlMessageCounts = computeStatistics(nonTrackers, node -> node.traffic.controlMessageCount);
         var logRecordCounts = computeStatistics(nodes, node -> node.log.getMaxSnapshotRecordCount());
-        double diskSeconds =
-                2.0 * scenario.taskBytes().get(0) / scenario.lender().diskRate();
         double putCount = Math.max(1, computeSum(node -> node.traffic.putCount));
 
         Map<String, Double> figures = new LinkedHashMap<>();
-        figures.put("speedup of the slowest task", diskSeconds / spillSeconds);
+        ToDoubleFunction<MergeTask> speedup = task -> estimateLocalSeconds(task) / task.getSpillSeconds();
+        figures.put("seconds of the slowest 1%", computeTailMean(MergeTask::getSpillSeconds, getSlowestCount()));
+        figures.put("seconds of the mean task", computeTailMean(MergeTask::getSpillSeconds, tasks.size()));
+        figures.put("speedup of the slowest task", computeSpeedup(1));
+        figures.put("speedup of the slowest 1%", computeSpeedup(getSlowestCount()));
+        figures.put("speedup of the mean task", computeSpeedup(tasks.size()));
         figures.put(
-                "speedup of the mean task",
-                2e9
-                        * totalBytes
-                        / scenario.lender().diskRate()
-                        / spillNanos.stream().mapToLong(nanos -> nanos).sum());
+                "lowest speedup of a task",
+                tasks.stream().mapToDouble(speedup).min().orElseThrow());
         figures.put(
-                "disk transfers per spilled byte", computeSum(node -> node.disk.getTransferredBytes()) / totalBytes);
+                "disk writes per spilled byte", computeSum(node -> node.disk.device.getWrittenBytes()) / totalBytes);
+        figures.put("disk reads per spilled byte", computeSum(node -> node.disk.device.getReadBytes()) / totalBytes);
+        figures.put("seeks", computeSum(node -> node.disk.device.getSeekCount()));
         for (Tier tier : Tier.values()) {
             figures.put(
                     "share of " + tier,
@@ -50,10 +65,41 @@ record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Long>
         figures.put("share of puts to other racks", computeSum(node -> node.traffic.crossRackPutCount) / putCount);
         figures.put("mean peers of a node", peerCounts.getAverage());
         figures.put("most peers of a node", (double) peerCounts.getMax());
-        figures.put("control messages of a node per second", controlMessageCounts.getAverage() / spillSeconds);
-        figures.put("control messages of a tracker per second", tracker.traffic.controlMessageCount / spillSeconds);
+        figures.put("control messages of a node per second", controlMessageCounts.getAverage() / seconds);
+        figures.put("control messages of a tracker per second", tracker.traffic.controlMessageCount / seconds);
         figures.put("most log records of a node", (double) logRecordCounts.getMax());
         return figures;
+    }
+
+    private int getSlowestCount() {
+        return Math.max(3, tasks.size() / 100);
+    }
+
+    private double computeSpeedup(int slowestCount) {
+        return computeTailMean(this::estimateLocalSeconds, slowestCount)
+                / computeTailMean(MergeTask::getSpillSeconds, slowestCount);
+    }
+
+    private double computeTailMean(ToDoubleFunction<MergeTask> value, int count) {
+        return tasks.stream()
+                .mapToDouble(value)
+                .sorted()
+                .skip(Math.max(0, tasks.size() - count))
+                .average()
+                .orElseThrow();
+    }
+
+    /** Local files are written and read once, apart from what the page cache holds. Computing hides that time. */
+    private double estimateLocalSeconds(MergeTask mergeTask) {
+        ScaleScenario.Task task = mergeTask.task;
+        ScaleScenario.Worker worker = scenario.workers().get(task.workerIndex());
+        SimulatedNode.Hardware hardware = worker.hardware();
+        double rate = hardware.diskRate()
+                * (worker.busy() ? BASELINE_BUSY_SHARE : 1)
+                / (hardware.seekNanos() > 0 ? 1 + 1 / BASELINE_EXTENT_SEEKS : 1);
+        double computeSeconds = task.computeRate() == 0 ? 0 : (double) task.bytes() / task.computeRate();
+        return Math.max(0, (task.bytes() - hardware.dirtyBytes()) / rate - computeSeconds)
+                + Math.max(0, (task.bytes() - hardware.poolBytes()) / rate - computeSeconds);
     }
 
     private double computeSum(ToLongFunction<SimulatedNode> value) {

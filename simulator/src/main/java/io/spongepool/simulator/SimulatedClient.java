@@ -121,6 +121,10 @@ final class SimulatedClient {
                         callback::onFailure));
     }
 
+    void setExpectedBytes(long bytes) {
+        node.execute(core -> core.getSpillService().setExpectedBytes(descriptor.id(), bytes));
+    }
+
     void delete(long fileId) {
         this.<Long>submitRequest(
                 (service, reply) -> {

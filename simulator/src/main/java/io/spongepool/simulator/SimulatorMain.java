@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 public final class SimulatorMain {
     private static final String USAGE =
             "Usage: SimulatorMain seeds FIRST_SEED SEED_COUNT | scale CLUSTER_SIZE TASK_COUNT | skew CLUSTER_SIZE TASK_COUNT"
-                    + " | peak IDLE_TERABYTES DISK_MIB_PER_SECOND";
+                    + " | SCENARIO CLUSTER_SIZE hints|no-hints";
     private static final int MAX_ARGUMENT = 999_999_999;
 
     private SimulatorMain() {}
@@ -42,17 +42,27 @@ public final class SimulatorMain {
                         "CLUSTER_SIZE", arguments[1], ScaleSimulation.TRACKER_COUNT + 1, PeerMessage.MAX_MEMBER_COUNT);
                 int taskCount = parseNumber("TASK_COUNT", arguments[2], 1, nodeCount - 1);
                 ScaleScenario scenario = arguments[0].equals("scale")
-                        ? ScaleScenario.createTrueSize(nodeCount, taskCount, 1)
-                        : ScaleScenario.createSkewed(nodeCount, taskCount);
+                        ? ScaleScenarios.createTrueSize(nodeCount, taskCount, 1)
+                        : ScaleScenarios.createSkewed(nodeCount, taskCount);
                 yield () -> runScenario(scenario);
             }
-            case "peak" -> {
-                ScaleScenario scenario = ScaleScenario.createPeak(
-                        parseNumber("IDLE_TERABYTES", arguments[1], 0, 1000) * 1_000_000_000_000L,
-                        (long) parseNumber("DISK_MIB_PER_SECOND", arguments[2], 1, 100_000) << 20);
-                yield () -> runScenario(scenario);
+            default -> {
+                if (!ScaleScenarios.NAMES.contains(arguments[0])) {
+                    throw new IllegalArgumentException(
+                            "Unknown command '" + arguments[0] + "'; the scenarios are " + ScaleScenarios.NAMES);
+                }
+                ScaleScenario scenario = ScaleScenarios.create(
+                        arguments[0],
+                        parseNumber(
+                                "CLUSTER_SIZE",
+                                arguments[1],
+                                ScaleSimulation.TRACKER_COUNT + 1,
+                                PeerMessage.MAX_MEMBER_COUNT));
+                if (!arguments[2].matches("hints|no-hints")) {
+                    throw new IllegalArgumentException("Expected hints or no-hints, but got '" + arguments[2] + "'");
+                }
+                yield () -> runScenario(arguments[2].equals("hints") ? scenario.withHints() : scenario);
             }
-            default -> throw new IllegalArgumentException("Unknown command '" + arguments[0] + "'");
         };
     }
 

@@ -18,7 +18,7 @@ class HerdTest {
     private static final String IMBALANCE = "busiest lender over the mean";
     private static final List<Mutation> BEST_OF_TWO = List.of();
     private static final List<Mutation> MOST_FREE =
-            replaceChoice("java.util.Collections.max(candidates, java.util.Comparator.comparingLong(weight)"
+            replaceChoice("java.util.Collections.max(preferred, java.util.Comparator.comparingLong(weight)"
                     + ".thenComparing(holder -> holder.getNode().address()))");
     private static final List<Mutation> RANDOM = replaceChoice("drawWeighted(preferred, holder -> 1)");
 
@@ -68,7 +68,7 @@ class HerdTest {
                 Stream.concat(choice.stream(), feedback.stream()).toList();
         try (var loader = Mutation.createClassLoader(mutations, Files.createTempDirectory(directory, "classes"))) {
             Class<?> scenarioClass = loader.loadClass(ScaleScenario.class.getName());
-            Object scenario = scenarioClass
+            Object scenario = loader.loadClass(ScaleScenarios.class.getName())
                     .getMethod("createTrueSize", int.class, int.class, int.class)
                     .invoke(null, 70, 30, 16);
             return (Map<?, ?>) loader.loadClass(ScaleSimulation.class.getName())

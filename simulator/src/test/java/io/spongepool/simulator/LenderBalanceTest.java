@@ -14,7 +14,7 @@ class LenderBalanceTest {
 
     @Test
     void spreadsLargeSpillBeyondWorkingSetWithinRack() {
-        Map<String, Double> figures = ScaleSimulation.run(ScaleScenario.createSkewed(200, 1), 1);
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenarios.createSkewed(200, 1), 1);
 
         assertThat(figures.get(IMBALANCE)).isLessThan(199.0 / 48);
         assertThat(figures.get(CROSS_RACK_SHARE)).isZero();
@@ -23,7 +23,7 @@ class LenderBalanceTest {
 
     @Test
     void keepsSimultaneousSpillsWithinRacks() {
-        Map<String, Double> figures = ScaleSimulation.run(ScaleScenario.createSkewed(200, 40), 1);
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenarios.createSkewed(200, 40), 1);
 
         assertThat(figures.get(IMBALANCE)).isLessThan(1.5);
         assertThat(figures.get(CROSS_RACK_SHARE)).isLessThan(0.02);
@@ -32,7 +32,7 @@ class LenderBalanceTest {
     @Test
     @Tag("long")
     void balancesLendersAmongThousandNodes() {
-        Map<String, Double> figures = ScaleSimulation.run(ScaleScenario.createSkewed(1000, 300), 1);
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenarios.createSkewed(1000, 300), 1);
 
         assertThat(figures.get(IMBALANCE)).isLessThan(1.5);
         assertThat(figures.get(MAX_PEER_COUNT)).isLessThan(4 * 48);

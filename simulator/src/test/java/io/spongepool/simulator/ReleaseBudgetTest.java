@@ -79,7 +79,7 @@ class ReleaseBudgetTest {
         appendChunks(createClient(owner), 0, 0, Long.MAX_VALUE);
         queue.runFor(120 * SECOND);
 
-        nodes.forEach(node -> node.disk.slowdownFactor = 5);
+        nodes.forEach(node -> node.disk.device.slowdownFactor = 5);
         for (int interval = 0; interval < 10; interval++) {
             long appendedBytes = owner.getStatus().get(Metric.APPENDED_BYTES_TOTAL);
             queue.runFor(10 * SECOND);

@@ -18,7 +18,8 @@ class SimulatorMainTest {
         "seeds 0 0, SEED_COUNT must be an integer from 1",
         "seeds 0 99999999999, SEED_COUNT must be an integer from 1",
         "seeds 0, Expected 3 arguments",
-        "herd 10 1, Unknown command"
+        "herd 10 1, Expected hints or no-hints",
+        "flock 10 1, Unknown command"
     })
     void rejectsInvalidArguments(String commandLine, String expectedMessage) {
         assertThatIllegalArgumentException()

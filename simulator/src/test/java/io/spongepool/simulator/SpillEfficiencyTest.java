@@ -15,7 +15,6 @@ import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.SimulatedNode.Hardware;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,31 +33,35 @@ class SpillEfficiencyTest {
 
     /** With the own disk first, the first case reaches 4.2. In the second, every disk has its own task. */
     @ParameterizedTest
-    @CsvSource({"12, 3, 4.5", "12, 11, 0.99"})
+    @CsvSource({"12, 3, 4.5", "12, 11, 1.0"})
     void stripesOverIdleDisksWhenMemoryIsFull(int nodeCount, int taskCount, double minSpeedup) {
         Hardware lender = new Hardware(53_000_000, 1L << 36, DISK_RATE);
-        List<Long> taskBytes = new ArrayList<>(Collections.nCopies(taskCount, 550_000_000L));
-        taskBytes.set(0, 800_000_000L);
+        Hardware owner = new Hardware(0, 1L << 36, DISK_RATE);
         var scenario = new ScaleScenario(
-                nodeCount,
+                ScaleScenarios.createList(
+                        nodeCount, index -> new ScaleScenario.Worker(index < taskCount ? owner : lender, false)),
                 1,
                 nodeCount,
                 CHUNK_BYTES,
+                48,
                 LINK_RATE,
-                new Hardware(0, 1L << 36, DISK_RATE),
-                lender,
-                taskBytes);
+                Duration.ofSeconds(50),
+                ScaleScenarios.createList(
+                        taskCount, index -> new ScaleScenario.Task(index, index == 0 ? 800_000_000L : 550_000_000L)));
+
         assertThat(ScaleSimulation.run(scenario, 1).get("speedup of the slowest task"))
                 .isGreaterThan(minSpeedup);
     }
 
-    /** Without clean copies the slowest task reaches 2.3, since it reads a third of its spill from its own disk. */
+    /** Without clean copies the slowest tasks reach 2.3, since they read a third of their spills from their own disks. */
     @Test
     void readsLocalChunksFromCleanCopiesAtThePeak() {
-        Map<String, Double> figures = ScaleSimulation.run(ScaleScenario.createPeak(8_000_000_000_000L, 150 << 20), 1);
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenarios.create("peak", 50), 1);
 
         assertThat(figures.get("speedup of the slowest task")).isGreaterThan(3.3);
-        assertThat(figures.get("disk transfers per spilled byte")).isLessThan(1.25);
+        assertThat(figures.get("speedup of the mean task")).isGreaterThan(3.2);
+        assertThat(figures.get("disk writes per spilled byte") + figures.get("disk reads per spilled byte"))
+                .isLessThan(1.1);
     }
 
     @Test

@@ -32,6 +32,9 @@ public interface SpillService {
 
     void getSessionStatus(SessionId id, Callback<SessionStatus> callback);
 
+    /** Announces the bytes that the session expects to write in all. It is a hint, which a restart forgets. */
+    void setExpectedBytes(SessionId id, long bytes);
+
     /**
      * Appends all of {@code data} or none of it, and then seals the file if {@code seal} is set. The result is the
      * acknowledged file length. The first append, at offset 0, creates the file; the client chooses {@code fileId}

@@ -9,6 +9,7 @@ import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.PeerMessage.Put;
 import io.spongepool.core.message.PeerMessage.PutResult;
 import io.spongepool.core.message.PeerMessage.PutTarget;
+import io.spongepool.core.message.Priority;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.pool.WriteQueue;
 import io.spongepool.core.port.DiskStore;
@@ -21,7 +22,6 @@ final class Admission {
     private static final long MIN_WINDOW_LIMIT_BYTES = 1 << 20;
     private static final long LINK_QUEUE_NANOS = 30 * Durations.MILLISECOND;
     private static final long MAX_DISK_QUEUE_NANOS = Durations.SECOND;
-    private static final long ACTIVE_OWNER_NANOS = 2 * NodeContext.TICK_NANOS;
 
     private final NodeContext context;
     private final Capacity capacity;
@@ -33,7 +33,7 @@ final class Admission {
     private final long incarnation;
     private final ByteCounter inboundBytes = new ByteCounter("inbound buffers");
 
-    private int activeOwnerCount;
+    private final WriterRanking ranking = new WriterRanking();
 
     Admission(
             NodeContext context,
@@ -54,18 +54,23 @@ final class Admission {
 
     Load getLoad() {
         long diskFreeBytes = getDiskFreeBytes();
+        long memoryFreeBytes = getMemoryFreeBytes(diskFreeBytes);
+        boolean hasMemory = memoryFreeBytes >= context.settings.getChunkBytes();
+        long burstBytes = writeQueue.getBurstBytes(hasMemory);
+        int congestionPercent = (int) Math.max(0, 100 - 200.0 * burstBytes / writeQueue.getMaxBurstBytes(hasMemory));
+        // Memory below the write-back threshold takes no disk time from the node's own tasks.
+        boolean needsDisks = isSpaceReserved() || (capacity.isDiskBusy() && (!hasMemory || congestionPercent > 0));
         return new Load(
                 incarnation,
                 reclaimer.getAdmissionLimitBytes(),
-                getMemoryFreeBytes(diskFreeBytes),
-                writeQueue.getBurstBytes(true),
+                memoryFreeBytes,
+                burstBytes,
                 isSpaceReserved() ? context.settings.getChunkBytes() : diskFreeBytes,
-                capacity.isDiskBusy() || isSpaceReserved()
-                        ? Load.DISK_BUSY
-                        : (int) Math.min(Load.DISK_BUSY - 1, getWaitNanos(false) / Durations.MILLISECOND),
+                congestionPercent,
                 getWindowBytes(),
                 context.environment.disk().getWriteBytesPerSecond(),
-                context.environment.cleanCopies().getMaxSlotBytes() > 0 ? getLendableMemoryBytes() : 0);
+                context.environment.cleanCopies().getMaxSlotBytes() > 0 ? getLendableMemoryBytes() : 0,
+                needsDisks ? Priority.HOLDER : ranking.getMinPriority(congestionPercent));
     }
 
     void onPut(NodeInfo owner, Put put) {
@@ -96,15 +101,11 @@ final class Admission {
     }
 
     void onTick() {
-        activeOwnerCount = 0;
-        for (Lease lease : leases.getLeases()) {
-            activeOwnerCount += isActive(lease) ? 1 : 0;
-        }
+        ranking.update(context.getRunningNanos());
     }
 
     private void admitPut(Lease lease, Put put, Consumer<PutResult> respond) {
-        activeOwnerCount += isActive(lease) ? 0 : 1;
-        lease.lastPutNanos = context.getRunningNanos();
+        ranking.recordPut(put.ownerId(), put.priority(), context.getRunningNanos());
         HeldCopy existing = lease.copies.get(put.sequence());
         PutResult decision = existing == null ? decidePutResult(lease, put) : getResult(existing);
         if (existing != null || decision == PutResult.BUSY || decision == PutResult.FULL) {
@@ -157,10 +158,6 @@ final class Admission {
         context.send(owner, new PeerMessage.PutReply(put.requestId(), getLoad(), result));
     }
 
-    private boolean isActive(Lease lease) {
-        return context.getRunningNanos() - lease.lastPutNanos <= ACTIVE_OWNER_NANOS;
-    }
-
     private long getMemoryFreeBytes(long diskFreeBytes) {
         return Math.min(diskFreeBytes, getLendableMemoryBytes());
     }
@@ -197,6 +194,7 @@ final class Admission {
                 context.settings.getInboundBufferBytes(),
                 Durations.getBytesIn(LINK_QUEUE_NANOS, context.settings.getLinkBytesPerSecond()));
         long limitBytes = Math.max(MIN_WINDOW_LIMIT_BYTES, (long) MAX_WINDOW_CHUNKS * context.settings.getChunkBytes());
-        return (int) Math.min(Integer.MAX_VALUE, Math.min(limitBytes, sharedBytes / Math.max(1, activeOwnerCount)));
+        return (int) Math.min(
+                Integer.MAX_VALUE, Math.min(limitBytes, sharedBytes / Math.max(1, ranking.getWriterCount())));
     }
 }

@@ -1,6 +1,5 @@
 package io.spongepool.core.holder;
 
-import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
 import java.util.HashSet;
 import java.util.NavigableMap;
@@ -24,8 +23,6 @@ final class Lease {
 
     /** The owner has resolved every put below this sequence number, so such a put is a late duplicate. */
     long horizon;
-
-    long lastPutNanos = Durations.NEVER;
 
     Lease(long ownerId) {
         this.ownerId = ownerId;

@@ -6,11 +6,13 @@ package io.spongepool.core.message;
  * @param incarnation changes when the holder's process restarts
  * @param lendLimitBytes the most memory that the holder lends now
  * @param memoryFreeBytes free memory for which the holder also has disk space
- * @param burstBytes what the holder can put in memory without waiting for its disks; if negative, its backlog
- * @param diskQueueMillis the expected wait of a put to disk, or {@link #DISK_BUSY}
+ * @param burstBytes what the holder can store without waiting for its disks; if negative, its backlog
+ * @param congestionPercent 0 until half of the holder's limit on unwritten bytes is used, 100 at that limit, and more
+ *     with a backlog
  * @param windowBytes the unanswered put bytes allowed to each owner; one chunk is always allowed
  * @param diskBytesPerSecond the rate at which the backlog shrinks
  * @param cleanCopyFreeBytes free memory for clean copies, which need no disk
+ * @param minPriority the lowest {@link Priority} of a session that should send new chunks
  */
 public record Load(
         long incarnation,
@@ -18,17 +20,15 @@ public record Load(
         long memoryFreeBytes,
         long burstBytes,
         long diskFreeBytes,
-        int diskQueueMillis,
+        int congestionPercent,
         int windowBytes,
         long diskBytesPerSecond,
-        long cleanCopyFreeBytes) {
-    /** The holder's own tasks or a reclaim need its disks. */
-    public static final int DISK_BUSY = Integer.MAX_VALUE;
-
+        long cleanCopyFreeBytes,
+        long minPriority) {
     /** Stands for the rate of a holder that does not report one. */
     public static final long DEFAULT_DISK_BYTES_PER_SECOND = 150 << 20;
 
-    public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0, DEFAULT_DISK_BYTES_PER_SECOND, 0);
+    public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0, DEFAULT_DISK_BYTES_PER_SECOND, 0, Priority.LOWEST);
 
     /** Returns this load with a window of one chunk. */
     public Load withoutWindow() {
@@ -38,9 +38,10 @@ public record Load(
                 memoryFreeBytes,
                 burstBytes,
                 diskFreeBytes,
-                diskQueueMillis,
+                congestionPercent,
                 0,
                 diskBytesPerSecond,
-                cleanCopyFreeBytes);
+                cleanCopyFreeBytes,
+                minPriority);
     }
 }

@@ -62,7 +62,7 @@ public sealed interface PeerMessage {
 
     /**
      * Stores a copy, and starts a lease of {@code leaseMillis} if the owner has none. The holder keeps
-     * copies with one {@code streamId} adjacent on disk.
+     * copies with one {@code streamId} adjacent on disk. {@code priority} is the session's {@link Priority}.
      */
     record Put(
             long requestId,
@@ -72,6 +72,7 @@ public sealed interface PeerMessage {
             int leaseMillis,
             int checksum,
             long streamId,
+            long priority,
             Payload data)
             implements PeerMessage {
         @Override

@@ -104,6 +104,14 @@ final class SpillFrontend implements SpillService {
     }
 
     @Override
+    public void setExpectedBytes(SessionId id, long bytes) {
+        Session session = sessions.find(id);
+        if (session != null) {
+            session.setExpectedBytes(bytes);
+        }
+    }
+
+    @Override
     public void append(SessionId id, long fileId, long offset, Payload data, boolean seal, Callback<Long> callback) {
         Session session = sessions.find(id);
         Failure failure =

@@ -94,6 +94,11 @@ public final class WriteQueue {
         return throttled ? Math.min(bytes, -copyingBytes.get() - queuedBytes.get()) : bytes;
     }
 
+    /** Returns the value of {@link #getBurstBytes} when nothing is unwritten. */
+    public long getMaxBurstBytes(boolean inMemory) {
+        return Math.min(budget.getTargetBytes(), inMemory ? Long.MAX_VALUE : budget.getWriteThroughLimitBytes());
+    }
+
     /** Returns the bytes that can be written to memory before the store starts to use the disks. */
     public long getIdleDiskBurstBytes() {
         return Math.min(

@@ -12,6 +12,7 @@ import io.spongepool.core.message.Member;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Priority;
 import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.message.Roster;
 import io.spongepool.core.message.SilentMember;
@@ -76,6 +77,7 @@ final class MessageDecoder {
                         readLeaseMillis(),
                         readInt(),
                         version >= 2 ? readLong() : 0,
+                        version >= 3 ? readLong() : Priority.LOWEST,
                         payload);
             case PUT_REPLY ->
                 new PeerMessage.PutReply(readLong(), readLoad(), readEnum(PeerMessage.PutResult.values()));
@@ -148,17 +150,22 @@ final class MessageDecoder {
         long lendLimitBytes = readLong();
         long memoryFreeBytes = readLong();
         long burstBytes = readLong();
+        long diskFreeBytes = readLong();
+        // Before version 3 this is the wait of a put to disk in ms, or the largest integer if the holder needs its
+        // disks.
+        int congestion = readInt();
         // A holder of version 1 never waits for its disks to put a chunk in memory.
         return new Load(
                 incarnation,
                 lendLimitBytes,
                 memoryFreeBytes,
                 version >= 2 ? burstBytes : memoryFreeBytes,
-                readLong(),
-                readInt(),
+                diskFreeBytes,
+                congestion,
                 readInt(),
                 version >= 2 ? readLong() : Load.DEFAULT_DISK_BYTES_PER_SECOND,
-                version >= 2 ? readLong() : 0);
+                version >= 2 ? readLong() : 0,
+                version >= 3 ? readLong() : (congestion == Integer.MAX_VALUE ? Priority.HOLDER : Priority.LOWEST));
     }
 
     private NodeSummary readSummary() {

@@ -8,6 +8,7 @@ import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Priority;
 import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.message.Roster;
 import io.spongepool.core.status.SessionStatus;
@@ -39,6 +40,9 @@ final class MessageEncoder {
             output.writeInt(put.leaseMillis()).writeInt(put.checksum());
             if (version >= 2) {
                 output.writeLong(put.streamId());
+            }
+            if (version >= 3) {
+                output.writeLong(put.priority());
             }
             return FrameType.PUT;
         } else if (message instanceof PeerMessage.Get get) {
@@ -157,9 +161,17 @@ final class MessageEncoder {
         output.writeLong(load.incarnation()).writeLong(load.lendLimitBytes());
         // In version 1 the second field offers memory that the owner has to back.
         output.writeLong(load.memoryFreeBytes()).writeLong(version >= 2 ? load.burstBytes() : 0);
-        output.writeLong(load.diskFreeBytes()).writeInt(load.diskQueueMillis()).writeInt(load.windowBytes());
+        output.writeLong(load.diskFreeBytes())
+                .writeInt(
+                        version < 3 && load.minPriority() == Priority.HOLDER
+                                ? Integer.MAX_VALUE
+                                : load.congestionPercent())
+                .writeInt(load.windowBytes());
         if (version >= 2) {
             output.writeLong(load.diskBytesPerSecond()).writeLong(load.cleanCopyFreeBytes());
+        }
+        if (version >= 3) {
+            output.writeLong(load.minPriority());
         }
     }
 

@@ -8,7 +8,7 @@ final class Preamble {
     static final int BYTES = 8;
 
     static final int MIN_VERSION = 1;
-    static final int MAX_VERSION = 2;
+    static final int MAX_VERSION = 3;
 
     private static final int MAGIC = 0x53504e50; // "SPNP"
 

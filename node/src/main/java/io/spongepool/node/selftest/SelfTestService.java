@@ -87,6 +87,11 @@ final class SelfTestService implements SpillService {
     }
 
     @Override
+    public void setExpectedBytes(SessionId id, long bytes) {
+        delegate.setExpectedBytes(id, bytes);
+    }
+
+    @Override
     public void getSessionStatus(SessionId id, Callback<SessionStatus> callback) {
         if (id.equals(sessionId)) {
             callback.onSuccess(new SessionStatus(id, "", 0, 0, 0, TierBytes.ZERO, TierBytes.ZERO));

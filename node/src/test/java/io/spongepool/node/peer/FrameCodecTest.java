@@ -83,7 +83,7 @@ class FrameCodecTest {
     @Test
     void keepsVersionOneEncoding() {
         assertThat(ByteBufUtil.hexDump(encodeStream(Frame.encodeMessage(new PeerMessage.Probe(9)))))
-                .startsWith("53504e500001000200")
+                .startsWith("53504e500001000300")
                 .endsWith("080000080000000000000000000000000009");
         assertThat(Arrays.deepToString(new Object[] {
                     PeerMessage.PutTarget.values(),
@@ -116,12 +116,12 @@ class FrameCodecTest {
     @Test
     void rejectsMalformedFrames() {
         assertRejected("truncated", createZeroFrame(FrameType.PROBE, 7, 0, 0));
-        assertRejected("1 trailing bytes", createZeroFrame(FrameType.PUT, 42, 100, 0));
+        assertRejected("1 trailing bytes", createZeroFrame(FrameType.PUT, 50, 100, 0));
         assertRejected("Payload length 1 ", createZeroFrame(FrameType.PROBE, 8, 1, 0));
-        assertRejected("Payload length 4194305", createZeroFrame(FrameType.PUT, 41, (4 << 20) + 1, 0));
+        assertRejected("Payload length 4194305", createZeroFrame(FrameType.PUT, 49, (4 << 20) + 1, 0));
         assertRejected("Body length", createZeroFrame(FrameType.REPORT, Frame.MAX_BODY_BYTES + 1, 0, 0));
-        assertRejected("Uncompressed length", createZeroFrame(FrameType.PUT, 41, 1, 5 << 20));
-        assertRejected("LZ4", createZeroFrame(FrameType.PUT, 41, 50, 1000));
+        assertRejected("Uncompressed length", createZeroFrame(FrameType.PUT, 49, 1, 5 << 20));
+        assertRejected("LZ4", createZeroFrame(FrameType.PUT, 49, 50, 1000));
         assertRejected("Unexpected HELLO", Frame.encodeHello(TestMessages.NODE));
         assertRejected("Unexpected PROBE", Frame.encodeGoodbye(), createZeroFrame(FrameType.PROBE, 8, 0, 0));
         assertRejected("Get offset -1", Frame.encodeMessage(new PeerMessage.Get(1, 2, 3, -1, 5)));
@@ -185,7 +185,7 @@ class FrameCodecTest {
         FrameDecoder decoder = new FrameDecoder(ALLOCATOR, new FrameDecoder.Listener() {
             @Override
             public void onHello(NodeInfo peer, int version) {
-                assertThat(version).isBetween(1, 2);
+                assertThat(version).isBetween(1, 3);
             }
 
             @Override

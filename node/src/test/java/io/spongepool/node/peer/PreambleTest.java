@@ -10,13 +10,13 @@ import org.junit.jupiter.api.Test;
 class PreambleTest {
     @Test
     void selectsHighestCommonVersion() {
-        assertThat(negotiateWith(1, 5)).isEqualTo(2);
+        assertThat(negotiateWith(1, 5)).isEqualTo(3);
         assertThat(negotiateWith(1, 1)).isEqualTo(1);
     }
 
     @Test
     void namesBothRangesOnMismatch() {
-        assertThatThrownBy(() -> negotiateWith(3, 4)).hasMessageContaining("versions 3 to 4 and this node 1 to 2");
+        assertThatThrownBy(() -> negotiateWith(4, 5)).hasMessageContaining("versions 4 to 5 and this node 1 to 3");
     }
 
     private static int negotiateWith(int minVersion, int maxVersion) {

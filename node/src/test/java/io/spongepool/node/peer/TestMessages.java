@@ -29,7 +29,7 @@ import java.util.Random;
 /** Sample messages and byte streams. */
 final class TestMessages {
     static final NodeInfo NODE = new NodeInfo("mock-peer", "machine-é", "/rack-1");
-    static final Load LOAD = new Load(-1, 2, 3, 4, 5, 6, 7, 8, 9);
+    static final Load LOAD = new Load(-1, 2, 3, 4, 5, 6, 7, 8, 9, 10);
     private static final List<SessionStatus> SESSIONS = List.of(new SessionStatus(
             new SessionId(1, 2), "任务", 3, 4, 5, new TierBytes(6, 7, 8, 9), new TierBytes(10, 11, 12, 13)));
 
@@ -86,7 +86,7 @@ final class TestMessages {
     }
 
     static PeerMessage createPut(Payload payload) {
-        return new PeerMessage.Put(1, 2, 3, PeerMessage.PutTarget.DISK, 4, 5, 6, payload);
+        return new PeerMessage.Put(1, 2, 3, PeerMessage.PutTarget.DISK, 4, 5, 6, 7, payload);
     }
 
     static Payload createPayload(ByteBufAllocator allocator, byte[] content) {

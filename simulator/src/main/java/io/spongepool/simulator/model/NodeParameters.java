@@ -14,8 +14,38 @@ public record NodeParameters(
         boolean strictTierOrder,
         Duration reportInterval,
         long quotaBytes,
-        long linkRate)
+        long linkRate,
+        Duration backingTime)
         implements CoreSettings {
+    /** Settings with the default backing time. */
+    public NodeParameters(
+            List<String> seeds,
+            int chunkBytes,
+            int stripeWidth,
+            int bufferChunks,
+            int workingSetSize,
+            boolean strictTierOrder,
+            Duration reportInterval,
+            long quotaBytes,
+            long linkRate) {
+        this(
+                seeds,
+                chunkBytes,
+                stripeWidth,
+                bufferChunks,
+                workingSetSize,
+                strictTierOrder,
+                reportInterval,
+                quotaBytes,
+                linkRate,
+                Duration.ofSeconds(50));
+    }
+
+    @Override
+    public Duration getBackingTime() {
+        return backingTime;
+    }
+
     @Override
     public List<String> getSeeds() {
         return seeds;

@@ -8,21 +8,43 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.DiskStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A disk with one queue for reads and writes and no seek time, behind a page cache that outlives the node's process. */
 public final class SimulatedDisk extends SlotStore implements DiskStore {
-    private static final long WRITE_BACK_DELAY_NANOS = 28 * Durations.SECOND;
 
-    private record Read(int length, Runnable onComplete) {}
+    private static final long EXTENT_NANOS = 200 * Durations.MILLISECOND;
+
+    /** The slots of one file by offset. */
+    private static final class Segment {
+        final NavigableMap<Long, Long> addresses = new TreeMap<>();
+        final NavigableMap<Long, Long> dirtyAddresses = new TreeMap<>();
+        long length;
+    }
+
+    private record Position(Segment segment, long offset) {}
+
+    private final Map<Long, Segment> segments = new HashMap<>();
+    private final Map<Long, Position> positions = new HashMap<>();
+    private final Set<Segment> dirtySegments = new LinkedHashSet<>();
+    private final Map<Long, List<Runnable>> loadingAddresses = new HashMap<>();
+    private final Set<Long> loadedAddresses = new HashSet<>();
+    private final Queue<Runnable> reads = new ArrayDeque<>();
+    private long readAheadBytes;
 
     /** Every operation fails. */
     public boolean failing;
@@ -32,11 +54,9 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     public boolean full;
     /** Other jobs use the disk. */
     public boolean contended;
-    /** Other jobs divide the disk's rate by this. */
-    public int slowdownFactor = 1;
 
     private final long sizeBytes;
-    public final RateQueue device;
+    public final SimulatedDevice device;
     private final Set<Long> cachedAddresses = new LinkedHashSet<>();
     /** The cached copies of other nodes' chunks that are meant to stay in memory. */
     private final Set<Long> lentAddresses = new HashSet<>();
@@ -53,18 +73,17 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     /** The slots for which an eviction has ever been requested. */
     private final Set<Long> evictedAddresses = new HashSet<>();
 
-    private final Queue<Read> reads = new ArrayDeque<>();
     private @Nullable Listener listener;
     private long thresholdBytes = Long.MAX_VALUE;
     private long unwrittenBytes;
     private long lentBytes;
     private long reportedLentBytes;
-    private long transferredBytes;
+
     private boolean reading;
     private boolean writingBack;
     private boolean timerPending;
 
-    SimulatedDisk(SimulatedNode node, long sizeBytes, RateQueue device) {
+    SimulatedDisk(SimulatedNode node, long sizeBytes, SimulatedDevice device) {
         super(node);
         this.sizeBytes = sizeBytes;
         this.device = device;
@@ -76,11 +95,6 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     long getReportedLentBytes() {
         return reportedLentBytes;
-    }
-
-    /** Returns the bytes that the device has read and written. */
-    public long getTransferredBytes() {
-        return transferredBytes;
     }
 
     /** Drops each clean slot with the given probability, as the kernel does when another process grows. */
@@ -140,6 +154,12 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
                 unwrittenBytes);
         long address = allocateSlot(content, capacity);
         cachedAddresses.add(address);
+        Segment segment = segments.computeIfAbsent(streamId, unused -> new Segment());
+        positions.put(address, new Position(segment, segment.length));
+        segment.addresses.put(segment.length, address);
+        segment.dirtyAddresses.put(segment.length, address);
+        dirtySegments.add(segment);
+        segment.length += capacity;
         dirtyNanos.put(address, node.queue.getNanos());
         unwrittenBytes += capacity;
         node.process.scheduleWork(() -> callback.onSuccess(address));
@@ -155,12 +175,22 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
             return;
         }
         Payload data = node.process.createPayload(content);
-        if (cachedAddresses.contains(address)) {
+        if (offset + length == getSlot(address).content.length()
+                ? loadedAddresses.remove(address) | cachedAddresses.contains(address)
+                : loadedAddresses.contains(address) || cachedAddresses.contains(address)) {
             node.process.scheduleWork(() -> callback.onSuccess(data));
         } else {
             SimulatedProcess process = node.process;
-            reads.add(new Read(length, () -> process.schedule(0, () -> callback.onSuccess(data))));
-            startRead();
+            if (!loadingAddresses.containsKey(address)) {
+                loadWindow(requireNonNull(positions.get(address)));
+            }
+            boolean last = offset + length == getSlot(address).content.length();
+            requireNonNull(loadingAddresses.get(address)).add(() -> {
+                if (last) {
+                    loadedAddresses.remove(address);
+                }
+                process.schedule(0, () -> callback.onSuccess(data));
+            });
         }
     }
 
@@ -220,6 +250,7 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     @Override
     public void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes) {
         thresholdBytes = writeBackThresholdBytes;
+        this.readAheadBytes = readAheadBytes;
         startWriteBack();
     }
 
@@ -245,7 +276,7 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     @Override
     public long getWriteBytesPerSecond() {
-        return Math.max(1, device.bytesPerSecond / slowdownFactor);
+        return Math.max(1, device.bytesPerSecond / device.slowdownFactor * (device.getJobBytes() > 0 ? 2 : 3) / 3);
     }
 
     @Override
@@ -255,34 +286,58 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
 
     @Override
     public boolean isContended() {
-        return contended;
+        return contended || device.getJobBytes() > 0;
     }
 
     @Override
     void removeSlot(long address) {
         markClean(address);
         dropSlot(address);
+        Position position = requireNonNull(positions.remove(address));
+        position.segment().addresses.remove(position.offset());
+        loadedAddresses.remove(address);
+        loadingAddresses.remove(address);
         setReportedAsLent(address, false);
         heldAddresses.remove(address);
         evictedAddresses.remove(address);
         super.removeSlot(address);
     }
 
-    private long enqueueTransfer(long bytes) {
-        transferredBytes += bytes;
-        return device.enqueueTransfer(bytes * slowdownFactor);
+    private void loadWindow(Position start) {
+        long limitBytes = node.hardware.seekNanos() == 0
+                ? 0
+                : Math.min(readAheadBytes / 8, Durations.getBytesIn(EXTENT_NANOS, getWriteBytesPerSecond()));
+        Map<Long, List<Runnable>> window = new LinkedHashMap<>();
+        long endOffset = start.offset();
+        for (Long address = start.segment().addresses.get(endOffset);
+                address != null
+                        && !loadingAddresses.containsKey(address)
+                        && !loadedAddresses.contains(address)
+                        && !cachedAddresses.contains(address)
+                        && (window.isEmpty() || endOffset - start.offset() < limitBytes);
+                address = start.segment().addresses.get(endOffset)) {
+            window.put(address, new ArrayList<>());
+            endOffset += getSlot(address).capacity;
+        }
+        loadingAddresses.putAll(window);
+        long length = endOffset - start.offset();
+        reads.add(() -> device.read(start.segment(), start.offset(), length, () -> {
+            reading = false;
+            window.forEach((address, waiters) -> {
+                if (loadingAddresses.remove(address, waiters)) {
+                    loadedAddresses.add(address);
+                }
+                waiters.forEach(Runnable::run);
+            });
+            startRead();
+        }));
+        startRead();
     }
 
-    /** As in the real store, reads take turns with the write-back. */
     private void startRead() {
         if (!reading && !reads.isEmpty()) {
-            Read read = reads.remove();
             reading = true;
-            node.queue.schedule(enqueueTransfer(read.length()), () -> {
-                reading = false;
-                read.onComplete().run();
-                startRead();
-            });
+            reads.remove().run();
         }
     }
 
@@ -291,11 +346,18 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
             return;
         }
         Map.Entry<Long, Long> oldest = dirtyNanos.entrySet().iterator().next();
-        long delayNanos = oldest.getValue() + WRITE_BACK_DELAY_NANOS - node.queue.getNanos();
+        long delayNanos =
+                oldest.getValue() + node.settings.getBackingTime().toNanos() * 28 / 50 - node.queue.getNanos();
         if (!evictions.isEmpty()) {
-            writeBackSlot(evictions.keySet().iterator().next());
-        } else if (unwrittenBytes > thresholdBytes || delayNanos <= 0) {
-            writeBackSlot(oldest.getKey());
+            writeBackExtent(evictions.keySet().iterator().next());
+        } else if (unwrittenBytes > thresholdBytes) {
+            writeBackExtent(
+                    Collections.max(dirtySegments, Comparator.comparingInt(segment -> segment.dirtyAddresses.size()))
+                            .dirtyAddresses
+                            .firstEntry()
+                            .getValue());
+        } else if (delayNanos <= 0) {
+            writeBackExtent(oldest.getKey());
         } else if (!timerPending) {
             timerPending = true;
             node.queue.schedule(delayNanos, () -> {
@@ -305,20 +367,32 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
         }
     }
 
-    private void writeBackSlot(long address) {
-        Slot slot = getSlot(address);
+    private void writeBackExtent(long firstAddress) {
+        Position start = requireNonNull(positions.get(firstAddress));
+        long limitBytes =
+                node.hardware.seekNanos() == 0 ? 0 : Durations.getBytesIn(EXTENT_NANOS, getWriteBytesPerSecond());
+        Map<Long, Slot> extent = new LinkedHashMap<>();
+        long endOffset = start.offset();
+        for (Long address = firstAddress;
+                address != null && (extent.isEmpty() || endOffset - start.offset() < limitBytes);
+                address = start.segment().dirtyAddresses.get(endOffset)) {
+            extent.put(address, getSlot(address));
+            endOffset += getSlot(address).capacity;
+        }
         writingBack = true;
-        node.queue.schedule(enqueueTransfer(slot.capacity), () -> {
+        device.write(start.segment(), start.offset(), endOffset - start.offset(), () -> {
             writingBack = false;
-            if (dirtyNanos.containsKey(address) && getSlot(address).equals(slot)) {
-                if (failing) {
-                    loseSlot(address, slot);
+            extent.forEach((address, slot) -> {
+                if (dirtyNanos.containsKey(address) && getSlot(address).equals(slot)) {
+                    if (failing) {
+                        loseSlot(address, slot);
+                    }
+                    markClean(address);
+                    if (evictions.containsKey(address)) {
+                        dropSlot(address);
+                    }
                 }
-                markClean(address);
-                if (evictions.containsKey(address)) {
-                    dropSlot(address);
-                }
-            }
+            });
             startWriteBack();
         });
     }
@@ -336,6 +410,11 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
         if (dirtyNanos.remove(address) != null) {
             int bytes = getSlot(address).capacity;
             unwrittenBytes -= bytes;
+            Position position = requireNonNull(positions.get(address));
+            position.segment().dirtyAddresses.remove(position.offset());
+            if (position.segment().dirtyAddresses.isEmpty()) {
+                dirtySegments.remove(position.segment());
+            }
             Listener target = requireNonNull(listener);
             node.process.schedule(0, () -> target.onWriteBack(bytes));
         }

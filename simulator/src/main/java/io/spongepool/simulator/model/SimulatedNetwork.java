@@ -109,6 +109,7 @@ public final class SimulatedNetwork {
                     put.leaseMillis(),
                     put.checksum(),
                     put.streamId(),
+                    put.priority(),
                     data);
         }
         PeerMessage.GetReply reply = (PeerMessage.GetReply) message;

@@ -18,10 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's durable state, links and current process, which runs the production {@link NodeCore}. */
 public final class SimulatedNode implements EventLog {
-    /** The sizes of a node's pool, dirty limit and disk, and the disk's rate. */
-    public record Hardware(long poolBytes, long dirtyBytes, long diskBytes, long diskRate) {
+    /** The sizes of a node's pool, dirty limit and disk, and the disk's rate and seek time. */
+    public record Hardware(long poolBytes, long dirtyBytes, long diskBytes, long diskRate, long seekNanos) {
         /** A kernel with default settings throttles writers at this share of the available memory. */
         public static final double DIRTY_RATIO = 0.15;
+
+        /** A node whose disk does not seek. */
+        public Hardware(long poolBytes, long dirtyBytes, long diskBytes, long diskRate) {
+            this(poolBytes, dirtyBytes, diskBytes, diskRate, 0);
+        }
 
         /** A node whose kernel lets the whole pool be dirty. */
         public Hardware(long poolBytes, long diskBytes, long diskRate) {
@@ -81,7 +86,8 @@ public final class SimulatedNode implements EventLog {
         this.hardware = hardware;
         this.localMemory = new SimulatedMemory(this, settings.getStagingBytes());
         this.lendLimitBytes = hardware.poolBytes();
-        this.disk = new SimulatedDisk(this, hardware.diskBytes(), new RateQueue(queue, hardware.diskRate()));
+        this.disk = new SimulatedDisk(
+                this, hardware.diskBytes(), new SimulatedDevice(queue, hardware.diskRate(), hardware.seekNanos()));
         this.log = new SimulatedLog(this);
         this.egress = new RateQueue(queue, settings.getLinkBytesPerSecond());
         this.ingress = new RateQueue(queue, settings.getLinkBytesPerSecond());

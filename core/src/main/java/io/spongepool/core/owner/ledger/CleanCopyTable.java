@@ -9,6 +9,7 @@ import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.common.WeightedDraw;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Priority;
 import io.spongepool.core.owner.peer.DeleteBatcher;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
@@ -16,6 +17,7 @@ import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.peer.WorkingSet;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.protocol.Tier;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,15 +28,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends copies of chunks that go to the local disks to holders' memory too, so that they are read at the link's rate. A
+ * Sends copies of chunks that go to a disk to holders' memory too, so that they are read at the link's rate. A
  * holder may lose such a copy at any time, and a restart forgets them all. See journal/clean-copies.md.
  */
 public final class CleanCopyTable {
     /** Beyond this many unanswered puts the link is the limit, and a copy would gain nothing. */
     private static final int MAX_PUT_COUNT = 32;
 
-    /** Where a chunk's clean copy is. */
-    public record Copy(NodeInfo holder, long sequence) {}
+    /** Where a chunk's clean copy is, and the tier that it saves a read. */
+    public record Copy(NodeInfo holder, long sequence, Tier replacedTier) {}
 
     /** The copies of one file, which holders know as a group. */
     private record Group(long id, Map<Chunk, Copy> copies, Set<NodeInfo> holders) {}
@@ -75,7 +77,7 @@ public final class CleanCopyTable {
     }
 
     /** Sends {@code data}, the bytes of {@code chunk}, to a holder with free memory, if there is one. */
-    public void startCopy(Chunk chunk, Payload data) {
+    public void startCopy(Chunk chunk, Tier replacedTier, Payload data) {
         List<RemoteHolder> candidates = workingSet.getMembers().stream()
                 .filter(holder -> getWeight(holder, chunk) > 0)
                 .toList();
@@ -85,7 +87,7 @@ public final class CleanCopyTable {
         }
         RemoteHolder holder =
                 WeightedDraw.draw(context.environment.random(), candidates, candidate -> getWeight(candidate, chunk));
-        Copy copy = new Copy(holder.getNode(), identity.allocateSequence());
+        Copy copy = new Copy(holder.getNode(), identity.allocateSequence(), replacedTier);
         Group group = groups.computeIfAbsent(
                 chunk.getFile(), unused -> new Group(copy.sequence(), new HashMap<>(), new LinkedHashSet<>()));
         group.copies().put(chunk, copy);
@@ -94,7 +96,7 @@ public final class CleanCopyTable {
                 .computeIfAbsent(copy.holder(), unused -> new HolderGroups())
                 .groupIds
                 .add(group.id());
-        chunk.getFile().getSession().chargeCleanCopy(chunk.getLength());
+        chunk.getFile().getSession().chargeCleanCopy(replacedTier, chunk.getLength());
         chunk.getFile().chargeMetadata(MetadataBudget.CHUNK_BYTES / 2);
         unansweredPuts.add(copy);
         holders.sendRequest(
@@ -107,6 +109,7 @@ public final class CleanCopyTable {
                         LeaseRenewer.getLeaseMillis(context.settings),
                         0,
                         group.id(),
+                        Priority.LOWEST,
                         data),
                 RequestTable.DATA_TIMEOUT_NANOS,
                 reply -> {
@@ -143,7 +146,7 @@ public final class CleanCopyTable {
         Group group = groups.get(chunk.getFile());
         Copy copy = group == null ? null : group.copies().remove(chunk);
         if (copy != null) {
-            chunk.getFile().getSession().chargeCleanCopy(-chunk.getLength());
+            chunk.getFile().getSession().chargeCleanCopy(copy.replacedTier(), -chunk.getLength());
             deletes.deleteCopy(holders.getOrCreate(copy.holder()), copy.sequence());
         }
     }
@@ -153,10 +156,8 @@ public final class CleanCopyTable {
         if (group == null) {
             return;
         }
-        file.getSession()
-                .chargeCleanCopy(-group.copies().keySet().stream()
-                        .mapToLong(Chunk::getLength)
-                        .sum());
+        group.copies()
+                .forEach((chunk, copy) -> file.getSession().chargeCleanCopy(copy.replacedTier(), -chunk.getLength()));
         for (NodeInfo holder : group.holders()) {
             HolderGroups retained = requireNonNull(groupsByHolder.get(holder));
             retained.groupIds.remove(group.id());

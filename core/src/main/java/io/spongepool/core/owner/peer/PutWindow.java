@@ -18,7 +18,7 @@ public final class PutWindow {
     }
 
     /** Returns whether a put of {@code bytes} fits. One put is allowed whatever {@code limitBytes} is. */
-    boolean isOpen(int bytes, int limitBytes, long nowNanos) {
+    boolean isOpen(int bytes, long limitBytes, long nowNanos) {
         return nowNanos >= closedUntilNanos && (getTotalBytes() == 0 || getTotalBytes() + bytes <= limitBytes);
     }
 

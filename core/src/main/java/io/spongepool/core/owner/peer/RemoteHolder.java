@@ -3,6 +3,7 @@ package io.spongepool.core.owner.peer;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.Priority;
 
 /** What an owner knows about one holder: its last reported load, its health, the copies on it and the open requests. */
 public final class RemoteHolder {
@@ -68,11 +69,12 @@ public final class RemoteHolder {
         return putWindow.getTotalBytes();
     }
 
+    /** A holder that would wait for its disks gets one put at a time. */
     public boolean isWindowOpen(int bytes, long nowNanos) {
-        return putWindow.isOpen(bytes, load.windowBytes(), nowNanos);
+        return putWindow.isOpen(bytes, Math.min(load.windowBytes(), load.burstBytes()), nowNanos);
     }
 
-    /** Returns the bytes that the holder can put in memory without waiting for its disks, after the open puts. */
+    /** Returns the bytes that the holder can store without waiting for its disks, after the open puts. */
     public long getBurstBytes() {
         return load.burstBytes() - putWindow.getTotalBytes();
     }
@@ -99,8 +101,13 @@ public final class RemoteHolder {
         return load.diskFreeBytes() - putWindow.getTotalBytes();
     }
 
+    /** Returns whether the holder's own tasks or a reclaim need its disks. */
     public boolean isDiskBusy() {
-        return load.diskQueueMillis() == Load.DISK_BUSY;
+        return load.minPriority() == Priority.HOLDER;
+    }
+
+    public boolean isCongested() {
+        return load.congestionPercent() > 0;
     }
 
     boolean isUnused() {

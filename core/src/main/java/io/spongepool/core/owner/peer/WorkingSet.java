@@ -109,10 +109,9 @@ public final class WorkingSet {
         }
         membership.refreshSample();
         for (RemoteHolder holder : members) {
-            long intervalNanos =
-                    getOffer(holder) == Offer.MEMORY && holder.getBurstBytes() >= context.settings.getChunkBytes()
-                            ? IDLE_PROBE_INTERVAL_NANOS
-                            : FULL_PROBE_INTERVAL_NANOS;
+            long intervalNanos = getOffer(holder) == Offer.MEMORY && !holder.isCongested()
+                    ? IDLE_PROBE_INTERVAL_NANOS
+                    : FULL_PROBE_INTERVAL_NANOS;
             if (holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) >= intervalNanos) {
                 holders.probeHolder(holder, intervalNanos);
             }
@@ -268,8 +267,7 @@ public final class WorkingSet {
         if (holder.isUnreachable() || holder.getHealth().isSilent()) {
             return Offer.NOTHING;
         }
-        if (holder.getFreeMemoryBytes() >= chunkBytes
-                && (holder.getBurstBytes() >= chunkBytes || !holder.isDiskBusy())) {
+        if (holder.getFreeMemoryBytes() >= chunkBytes && !holder.isDiskBusy()) {
             return Offer.MEMORY;
         }
         if (holder.getFreeDiskBytes() < chunkBytes) {

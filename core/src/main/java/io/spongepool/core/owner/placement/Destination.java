@@ -14,5 +14,7 @@ public sealed interface Destination {
         NO_SPACE
     }
 
-    record Remote(RemoteHolder holder, PeerMessage.PutTarget target) implements Destination {}
+    /** A put. With {@code cleanCopy}, the chunk also goes to some holder's memory. */
+    record Remote(RemoteHolder holder, PeerMessage.PutTarget target, long priority, boolean cleanCopy)
+            implements Destination {}
 }

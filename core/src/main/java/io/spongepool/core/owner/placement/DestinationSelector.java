@@ -1,12 +1,16 @@
 package io.spongepool.core.owner.placement;
 
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Priority;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.peer.WorkingSet;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Move;
+import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.owner.session.Stripe;
 import io.spongepool.core.pool.Capacity;
 import java.util.ArrayList;
@@ -17,13 +21,14 @@ import java.util.Set;
 /** Applies the hard constraints on where a chunk goes: space, quota and distinct machines. */
 public final class DestinationSelector {
     /**
-     * Counts of distinct machines in the working set, each capped at the size of a full stripe.
+     * What the working set offers a session's next stripe.
      *
-     * @param lenderCount machines that lend memory, even if it is full
-     * @param memoryCount machines with free memory
-     * @param usableCount machines with free memory or a usable disk
+     * @param width the most data chunks, or 0 if the session must do without the holders
+     * @param hasMemory whether most members would stay in memory
+     * @param congested whether most holders' disks are behind their writers
+     * @param diskBytesPerSecond the rate of the holders' disks together
      */
-    record MachineCounts(int lenderCount, int memoryCount, int usableCount) {}
+    record StripeOffer(int width, boolean hasMemory, boolean congested, long diskBytesPerSecond) {}
 
     private final NodeContext context;
     private final Capacity capacity;
@@ -37,31 +42,54 @@ public final class DestinationSelector {
         this.chooser = new HolderChooser(context);
     }
 
-    MachineCounts countMachines(int slotBytes, boolean memoryAllowed) {
+    StripeOffer describeStripe(Session session, int slotBytes, boolean memoryAllowed) {
         int maxCount = Math.min(context.settings.getStripeWidth(), workingSet.getMaxStripeWidth()) + 1;
-        long now = context.getNanos();
-        HolderChooser.Request request = createRequest(slotBytes, memoryAllowed);
-        Set<String> lenders = new HashSet<>();
-        Set<String> withMemory = new HashSet<>();
+        HolderChooser.Request request = new HolderChooser.Request(slotBytes, memoryAllowed, false);
+        // A disk that its own node needs is used only when this node's disks are full.
+        boolean busyAllowed = capacity.getDiskFreeBytes() < slotBytes;
+        long priority = getPriority(session);
         Set<String> usable = new HashSet<>();
+        Set<String> admitting = new HashSet<>();
+        Set<String> withMemory = new HashSet<>();
+        int congestionVotes = 0;
+        long diskBytesPerSecond = 0;
         for (RemoteHolder holder : workingSet.getMembers()) {
-            if (holder.isSuspect(now)) {
+            if (holder.isSuspect(context.getNanos())
+                    || !request.fits(holder)
+                    || (holder.isDiskBusy() && !busyAllowed)) {
                 continue;
             }
             String machine = holder.getNode().machineId();
-            boolean hasMemory = request.fitsMemoryOf(holder);
-            if (hasMemory && withMemory.add(machine) && withMemory.size() == maxCount) {
-                return new MachineCounts(maxCount, maxCount, maxCount);
-            }
-            if (holder.getLoad().lendLimitBytes() >= slotBytes) {
-                lenders.add(machine);
-            }
-            if (hasMemory || request.fitsDiskOf(holder)) {
-                usable.add(machine);
+            usable.add(machine);
+            diskBytesPerSecond += holder.getLoad().diskBytesPerSecond();
+            congestionVotes += holder.isCongested() ? 1 : -1;
+            if (busyAllowed || priority >= holder.getLoad().minPriority()) {
+                admitting.add(machine);
+
+                if (request.fitsMemoryOf(holder)) {
+                    withMemory.add(machine);
+                }
             }
         }
-        return new MachineCounts(
-                Math.min(maxCount, lenders.size()), withMemory.size(), Math.min(maxCount, usable.size()));
+        boolean congested = congestionVotes >= 0;
+        int count = Math.min(maxCount, admitting.size());
+        boolean hasMemory = withMemory.size() >= 2 && 2 * withMemory.size() >= count;
+        // Narrow stripes have more parity, which is worth a saved read but not the time of contended disks.
+        if (count < Math.min(maxCount, usable.size() - usable.size() / 4)) {
+            count = 0;
+        } else if (hasMemory && !congested) {
+            count = Math.min(count, withMemory.size());
+        }
+        return new StripeOffer(Math.max(0, count - 1), hasMemory, congested, diskBytesPerSecond);
+    }
+
+    /** A session is small until it exceeds what the local disks write in the backing time. */
+    private long getPriority(Session session) {
+        long smallBytes = Durations.getBytesIn(
+                context.settings.getBackingTime().toNanos(),
+                context.environment.disk().getWriteBytesPerSecond());
+        long bytes = session.estimateTotalBytes();
+        return bytes < smallBytes || context.settings.isTierOrderStrict() ? Priority.URGENT : bytes;
     }
 
     /** Opens the connections and refreshes the loads that the next placements need. */
@@ -87,29 +115,34 @@ public final class DestinationSelector {
         if (purpose == Move.Purpose.LOCAL_MEMORY_PLACEMENT || purpose == Move.Purpose.LOCAL_DISK_PLACEMENT) {
             return localSpace ? local : Destination.Local.NO_SPACE;
         }
-        boolean placement = purpose == Move.Purpose.STRIPE_PLACEMENT;
-        List<RemoteHolder> eligible = listEligibleHolders(chunk);
-        HolderChooser.Request request = createRequest(slotBytes, memoryAllowed);
-        Destination immediate = chooser.chooseImmediateMemory(eligible, request);
-        if (immediate instanceof Destination.Remote || (immediate == Destination.Local.WAIT && placement)) {
-            return immediate;
-        }
+        HolderChooser.Request request = new HolderChooser.Request(slotBytes, memoryAllowed, chunk.isParity());
+        List<RemoteHolder> holders = listEligibleHolders(chunk);
+        holders.removeIf(holder -> !request.fits(holder) || (localSpace && holder.isDiskBusy()));
         boolean localOpen =
                 localSpace && capacity.getWriteQueue().getPendingBytes(true) < capacity.getDiskQueueLimitBytes();
-        // The planner has chosen the holders for a stripe. A repair or a drain takes the local disks first.
-        if (localOpen && !placement) {
+        if (holders.isEmpty()) {
+            return localOpen ? local : (localSpace ? Destination.Local.WAIT : Destination.Local.NO_SPACE);
+        }
+        RemoteHolder holder = chooser.chooseHolder(holders, request);
+        boolean inMemory = holder != null && request.fitsMemoryOf(holder);
+        // The planner has chosen the holders for a new stripe. A repair or a drain waits for none of them.
+        boolean placement = purpose == Move.Purpose.STRIPE_PLACEMENT;
+        if (!placement && localOpen && (holder == null || !inMemory || holder.isCongested())) {
             return local;
         }
-        Destination queued = chooser.chooseQueue(eligible, request);
-        if (queued != Destination.Local.NO_SPACE || !localSpace) {
-            return queued;
+        if (holder == null) {
+            return Destination.Local.WAIT;
         }
-        return localOpen ? local : Destination.Local.WAIT;
-    }
-
-    /** A disk that its own node needs is used only when this node's disks are full. */
-    private HolderChooser.Request createRequest(int slotBytes, boolean memoryAllowed) {
-        return new HolderChooser.Request(slotBytes, memoryAllowed, capacity.getDiskFreeBytes() < slotBytes);
+        return new Destination.Remote(
+                holder,
+                inMemory ? PeerMessage.PutTarget.MEMORY : PeerMessage.PutTarget.DISK,
+                placement ? getPriority(chunk.getFile().getSession()) : Priority.URGENT,
+                placement
+                        && !inMemory
+                        && !chunk.isParity()
+                        && PlacementPlanner.isCleanCopyCheaper(
+                                context.settings.getLinkBytesPerSecond(),
+                                holder.getLoad().diskBytesPerSecond()));
     }
 
     private List<RemoteHolder> listEligibleHolders(Chunk chunk) {

@@ -1,45 +1,32 @@
 package io.spongepool.core.owner.placement;
 
-import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.WeightedDraw;
-import io.spongepool.core.message.Load;
-import io.spongepool.core.message.PeerMessage.PutTarget;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses the holder that is expected to store a chunk and return it soonest. See journal/holder-choice.md. */
+/** Chooses among the holders whose cost for a chunk is near the lowest. See journal/holder-choice.md. */
 final class HolderChooser {
-    /** Above this wait, an owner sends a holder only one chunk at a time. */
-    private static final long SHORT_WAIT_NANOS = 60 * Durations.MILLISECOND;
-    /** Above this wait, an owner waits for a newer load. */
-    private static final long LONG_WAIT_NANOS = 600 * Durations.MILLISECOND;
-    /** A put to disk costs a later read, so it is worth a wait of this long for memory. */
-    private static final long READ_BACK_NANOS = 200 * Durations.MILLISECOND;
+    /** The cost of a later read from disk, in percent of congestion. */
+    private static final int DISK_READ_COST = 30;
 
-    private record Offer(RemoteHolder holder, PutTarget target, long waitNanos) {
-        long getCostNanos() {
-            return waitNanos + (target == PutTarget.DISK ? READ_BACK_NANOS : 0);
-        }
-    }
+    /** Loads are stale, so the cheapest holder would be the same one for every owner. */
+    private static final int COST_TOLERANCE = 20;
 
-    /**
-     * What a chunk needs.
-     *
-     * @param busyAllowed whether the chunk may go to disks that their own node needs
-     */
-    record Request(int slotBytes, boolean memoryAllowed, boolean busyAllowed) {
+    /** Exceeds every congestion. */
+    private static final long LAST_RESORT_COST = 1L << Integer.SIZE;
+
+    /** What a chunk needs. Parity is rarely read, so it takes a disk tier before data does. */
+    record Request(int slotBytes, boolean memoryAllowed, boolean parity) {
         boolean fitsMemoryOf(RemoteHolder holder) {
-            return memoryAllowed
-                    && holder.getFreeMemoryBytes() >= slotBytes
-                    && (holder.getBurstBytes() >= slotBytes || busyAllowed || !holder.isDiskBusy());
+            return memoryAllowed && holder.getFreeMemoryBytes() >= slotBytes;
         }
 
-        boolean fitsDiskOf(RemoteHolder holder) {
-            return holder.getFreeDiskBytes() >= slotBytes && (busyAllowed || !holder.isDiskBusy());
+        boolean fits(RemoteHolder holder) {
+            return fitsMemoryOf(holder) || holder.getFreeDiskBytes() >= slotBytes;
         }
     }
 
@@ -49,64 +36,42 @@ final class HolderChooser {
         this.context = context;
     }
 
-    /** Chooses among the holders that can put the chunk in memory without waiting for their disks. */
-    Destination chooseImmediateMemory(List<RemoteHolder> holders, Request request) {
-        List<RemoteHolder> candidates = filter(
-                holders, holder -> request.fitsMemoryOf(holder) && holder.getBurstBytes() >= request.slotBytes());
-        if (candidates.isEmpty()) {
-            return Destination.Local.NO_SPACE;
-        }
-        candidates.removeIf(holder -> !holder.isWindowOpen(request.slotBytes(), context.getNanos()));
-        if (candidates.isEmpty()) {
-            return Destination.Local.WAIT;
-        }
-        List<RemoteHolder> sameRack =
-                filter(candidates, holder -> holder.getNode().rack().equals(context.self.rack()));
-        List<RemoteHolder> preferred = sameRack.isEmpty() ? candidates : sameRack;
-        ToLongFunction<RemoteHolder> weight = holder -> Math.min(holder.getFreeMemoryBytes(), holder.getBurstBytes());
-        RemoteHolder first = drawWeighted(preferred, weight);
-        RemoteHolder second = drawWeighted(preferred, weight);
-        return new Destination.Remote(isBetter(first, second, weight) ? first : second, PutTarget.MEMORY);
-    }
-
-    /** Chooses among all holders with space, when their disks limit the rate. */
-    Destination chooseQueue(List<RemoteHolder> holders, Request request) {
-        boolean memoryOnly =
-                context.settings.isTierOrderStrict() && holders.stream().anyMatch(request::fitsMemoryOf);
-        List<Offer> offers = new ArrayList<>(holders.size());
-        boolean hasSpace = false;
+    /** Chooses among {@code holders}, which all fit {@code request}. Returns null while the cheap ones are occupied. */
+    @Nullable
+    RemoteHolder chooseHolder(List<RemoteHolder> holders, Request request) {
+        long minCost = Long.MAX_VALUE;
         for (RemoteHolder holder : holders) {
-            boolean inMemory = request.fitsMemoryOf(holder);
-            if (inMemory || (!memoryOnly && request.fitsDiskOf(holder))) {
-                hasSpace = true;
-                Offer offer =
-                        new Offer(holder, inMemory ? PutTarget.MEMORY : PutTarget.DISK, getWaitNanos(holder, inMemory));
-                if (holder.isWindowOpen(request.slotBytes(), context.getNanos())
-                        && offer.waitNanos() <= (holder.getPutBytes() > 0 ? SHORT_WAIT_NANOS : LONG_WAIT_NANOS)) {
-                    offers.add(offer);
-                }
+            minCost = Math.min(minCost, getCost(holder, request));
+        }
+        List<RemoteHolder> candidates = new ArrayList<>();
+        List<RemoteHolder> sameRack = new ArrayList<>();
+        for (RemoteHolder holder : holders) {
+            if (getCost(holder, request) <= minCost + COST_TOLERANCE
+                    && holder.isWindowOpen(request.slotBytes(), context.getNanos())) {
+                (holder.getNode().rack().equals(context.self.rack()) ? sameRack : candidates).add(holder);
             }
         }
-        if (offers.isEmpty()) {
-            return hasSpace ? Destination.Local.WAIT : Destination.Local.NO_SPACE;
+        List<RemoteHolder> preferred = sameRack.isEmpty() ? candidates : sameRack;
+        if (preferred.isEmpty()) {
+            return null;
         }
-        // Loads are stale, so the best of all would be the same holder for every owner.
-        ToLongFunction<Offer> weight = offer -> 1 + 1000 * Durations.SECOND / (SHORT_WAIT_NANOS + offer.getCostNanos());
-        Offer first = drawWeighted(offers, weight);
-        Offer second = drawWeighted(offers, weight);
-        Offer best = first.getCostNanos() <= second.getCostNanos() ? first : second;
-        return new Destination.Remote(best.holder(), best.target());
+        ToLongFunction<RemoteHolder> weight = holder -> Math.max(
+                1,
+                Math.min(
+                        holder.getBurstBytes(),
+                        request.fitsMemoryOf(holder) ? holder.getFreeMemoryBytes() : Long.MAX_VALUE));
+        RemoteHolder first = drawWeighted(preferred, weight);
+        RemoteHolder second = drawWeighted(preferred, weight);
+        return isBetter(first, second, weight) ? first : second;
     }
 
-    private static long getWaitNanos(RemoteHolder holder, boolean inMemory) {
-        Load load = holder.getLoad();
-        if (holder.isDiskBusy()) {
-            return LONG_WAIT_NANOS;
-        }
-        return inMemory
-                ? Durations.getTransferNanos(Math.max(0, -holder.getBurstBytes()), load.diskBytesPerSecond())
-                : load.diskQueueMillis() * Durations.MILLISECOND
-                        + Durations.getTransferNanos(holder.getPutBytes(), load.diskBytesPerSecond());
+    private long getCost(RemoteHolder holder, Request request) {
+        long diskCost = context.settings.isTierOrderStrict()
+                ? LAST_RESORT_COST
+                : (request.parity() ? COST_TOLERANCE + 1 : DISK_READ_COST);
+        return holder.getLoad().congestionPercent()
+                + (request.fitsMemoryOf(holder) ? 0 : diskCost)
+                + (holder.isDiskBusy() ? LAST_RESORT_COST : 0);
     }
 
     private static boolean isBetter(RemoteHolder first, RemoteHolder second, ToLongFunction<RemoteHolder> weight) {
@@ -123,13 +88,7 @@ final class HolderChooser {
         return weight.applyAsLong(first) >= weight.applyAsLong(second);
     }
 
-    private <T> T drawWeighted(List<T> candidates, ToLongFunction<T> weight) {
+    private RemoteHolder drawWeighted(List<RemoteHolder> candidates, ToLongFunction<RemoteHolder> weight) {
         return WeightedDraw.draw(context.environment.random(), candidates, weight);
-    }
-
-    private static List<RemoteHolder> filter(List<RemoteHolder> holders, Predicate<RemoteHolder> predicate) {
-        List<RemoteHolder> matches = new ArrayList<>(holders);
-        matches.removeIf(predicate.negate());
-        return matches;
     }
 }

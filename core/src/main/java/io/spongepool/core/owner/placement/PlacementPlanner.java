@@ -1,17 +1,19 @@
 package io.spongepool.core.owner.placement;
 
+import io.spongepool.protocol.Tier;
 import io.spongepool.protocol.TierBytes;
 
 /**
- * Decides whether the next staged chunks of a file stay on this node or leave as a stripe. It is a pure function of a
- * snapshot. A path is used if it shortens the sum of the times to write the spill and to read it back. See
- * journal/placement-model.md.
+ * Decides whether the next staged chunks of a file stay on this node or leave as a stripe. It is a pure function that
+ * takes the choice with the lowest cost, in seconds for each byte: the wait for its path, the time that it adds to the
+ * merge, and a price for the disk time that it uses. See journal/placement-model.md.
  */
 public final class PlacementPlanner {
-    /** An idle local disk supplements remote memory if it adds at least 1 / this to the rate. */
-    private static final int MAX_SUPPLEMENT_RATE_RATIO = 8;
-    /** Local disks that are this many times faster than the link go before remote memory. */
-    private static final int DISK_FIRST_RATE_RATIO = 4;
+    /** The cost of a second of a disk that nobody waits for. */
+    private static final double IDLE_DISK_PRICE = 0.1;
+
+    /** The same if other tasks or jobs wait. Above 0.5, a task would spare the disk and end later than on it alone. */
+    private static final double BUSY_DISK_PRICE = 0.5;
 
     /** What to do with the next chunks. */
     public enum Action {
@@ -25,102 +27,117 @@ public final class PlacementPlanner {
 
     /** Whether a path can take chunks now. */
     public enum Availability {
-        /** It takes them without using a disk. */
-        IMMEDIATE,
-        /** Its queue has room. */
         OPEN,
         BACKED_UP,
-        NO_SPACE
+        /** It has no space, or serves sessions of a higher priority. */
+        CLOSED
     }
 
     /**
      * The local disk store, or stripes over the holders.
      *
      * @param hasMemory whether chunks would stay in memory
+     * @param contended whether other tasks or jobs wait for the path's disks
      * @param bytesPerSecond the measured write rate
      */
-    public record Path(Availability availability, boolean hasMemory, long bytesPerSecond) {}
+    public record Path(Availability availability, boolean hasMemory, boolean contended, long bytesPerSecond) {}
 
     /**
      * The inputs of a decision.
      *
-     * @param localContended whether other jobs use the local disks
+     * @param stripeWidth the data chunks for each parity chunk
      * @param cleanCopyPossible whether a holder has memory for a clean copy
-     * @param storedBytes what the session has yet to read back
-     * @param backlogged whether the session writes faster than its chunks are placed
+     * @param holderDiskBytesPerSecond the rate of the holders' disks together
+     * @param storedBytes what the session has yet to read back, by the tier from which it will be read
+     * @param backlogged whether the session writes faster than its chunks are placed, so that a wait delays it
      */
     public record Snapshot(
             Path local,
             Path remote,
-            boolean localContended,
+            int stripeWidth,
             boolean cleanCopyPossible,
             long linkBytesPerSecond,
+            long holderDiskBytesPerSecond,
             TierBytes storedBytes,
             boolean backlogged,
             boolean strictTierOrder) {}
 
+    private record Choice(Action action, Path path, double cost) {}
+
     private PlacementPlanner() {}
 
     public static Action planNextChunks(Snapshot snapshot) {
-        Path local = snapshot.local();
-        Path remote = snapshot.remote();
-        // A merge reads both paths at once, so a byte delays it only if its path takes the longer to read.
-        double readSecondsGap = getLocalReadSeconds(snapshot) - getRemoteReadSeconds(snapshot);
-        boolean cleanCopyGains = snapshot.cleanCopyPossible()
-                && !local.hasMemory()
-                && readSecondsGap > 0
-                && snapshot.linkBytesPerSecond() > local.bytesPerSecond();
-        Action toLocal = selectAction(local, cleanCopyGains ? Action.LOCAL_WITH_CLEAN_COPY : Action.LOCAL);
-        Action toRemote = selectAction(remote, Action.STRIPE);
-        if (toLocal == Action.NO_SPACE || toRemote == Action.NO_SPACE) {
-            return toLocal == Action.NO_SPACE ? toRemote : toLocal;
-        }
-        if (snapshot.strictTierOrder()) {
-            return local.hasMemory() || !remote.hasMemory() ? toLocal : toRemote;
-        }
-        if (local.hasMemory() && local.availability() == Availability.IMMEDIATE) {
-            return toLocal;
-        }
-        // A path that is the faster writer saves more than any delay of the read.
-        boolean localFaster = local.bytesPerSecond() >= remote.bytesPerSecond();
-        boolean localGains = localFaster
-                || (!snapshot.localContended()
-                        && (local.hasMemory()
-                                || readSecondsGap <= 0
-                                || (cleanCopyGains && remote.bytesPerSecond() < snapshot.linkBytesPerSecond() / 2))
-                        && (!remote.hasMemory()
-                                || local.bytesPerSecond() * MAX_SUPPLEMENT_RATE_RATIO >= remote.bytesPerSecond()));
-        boolean remoteGains = !localFaster
-                || readSecondsGap >= 0
-                || (remote.hasMemory() && snapshot.linkBytesPerSecond() > local.bytesPerSecond());
-        boolean localFirst = remote.hasMemory()
-                ? !snapshot.localContended()
-                        && local.bytesPerSecond() / DISK_FIRST_RATE_RATIO > snapshot.linkBytesPerSecond()
-                : localGains;
-        Action first = localFirst ? toLocal : toRemote;
-        if (first != Action.WAIT || !snapshot.backlogged() || !(localFirst ? remoteGains : localGains)) {
-            return first;
-        }
-        return localFirst ? toRemote : toLocal;
-    }
-
-    private static Action selectAction(Path path, Action action) {
-        return switch (path.availability()) {
-            case IMMEDIATE, OPEN -> action;
+        Choice local = priceLocalPath(snapshot);
+        Choice remote = priceStripe(snapshot);
+        boolean localCheaper = snapshot.strictTierOrder()
+                ? local.path().hasMemory() || !remote.path().hasMemory()
+                : local.cost() + getWaitCost(snapshot, local.path())
+                        <= remote.cost() + getWaitCost(snapshot, remote.path());
+        Choice best = isClosed(remote) || (localCheaper && !isClosed(local)) ? local : remote;
+        return switch (best.path().availability()) {
+            case OPEN -> best.action();
             case BACKED_UP -> Action.WAIT;
-            case NO_SPACE -> Action.NO_SPACE;
+            case CLOSED -> Action.NO_SPACE;
         };
     }
 
-    private static double getLocalReadSeconds(Snapshot snapshot) {
-        return (double) snapshot.storedBytes().localDisk() / snapshot.local().bytesPerSecond();
+    /** Returns whether sending a chunk a second time costs less than reading it from a busy disk. */
+    static boolean isCleanCopyCheaper(long linkBytesPerSecond, long diskBytesPerSecond) {
+        return BUSY_DISK_PRICE * linkBytesPerSecond > diskBytesPerSecond;
     }
 
-    /** Holders' disks are expected to return chunks at the rate at which they take them. */
-    private static double getRemoteReadSeconds(Snapshot snapshot) {
+    private static boolean isClosed(Choice choice) {
+        return choice.path().availability() == Availability.CLOSED;
+    }
+
+    private static Choice priceLocalPath(Snapshot snapshot) {
+        Path local = snapshot.local();
+        // While the holders are contended, these disks could serve other owners.
+        double transferCost =
+                getTransferCost(snapshot, local.contended() || snapshot.remote().contended());
+        if (local.hasMemory()) {
+            return new Choice(Action.LOCAL, local, transferCost);
+        }
+        double plainCost = 2 * transferCost + getReadCost(snapshot, Tier.LOCAL_DISK);
+        double copyCost =
+                transferCost + 1.0 / snapshot.linkBytesPerSecond() + getReadCost(snapshot, Tier.REMOTE_MEMORY);
+        return snapshot.cleanCopyPossible() && copyCost < plainCost
+                ? new Choice(Action.LOCAL_WITH_CLEAN_COPY, local, copyCost)
+                : new Choice(Action.LOCAL, local, plainCost);
+    }
+
+    private static Choice priceStripe(Snapshot snapshot) {
+        Path remote = snapshot.remote();
+        double transferCost = getTransferCost(snapshot, remote.contended());
+        double writeCost = transferCost * (1 + 1.0 / Math.max(1, snapshot.stripeWidth()));
+        double cost = remote.hasMemory()
+                ? (remote.contended() ? writeCost : 0) + getReadCost(snapshot, Tier.REMOTE_MEMORY)
+                : writeCost + transferCost + getReadCost(snapshot, Tier.REMOTE_DISK);
+        return new Choice(Action.STRIPE, remote, cost);
+    }
+
+    /** Prices a byte that any disk writes or reads by the time that the local disks take for it. */
+    private static double getTransferCost(Snapshot snapshot, boolean contended) {
+        return (contended ? BUSY_DISK_PRICE : IDLE_DISK_PRICE)
+                / snapshot.local().bytesPerSecond();
+    }
+
+    private static double getWaitCost(Snapshot snapshot, Path path) {
+        return snapshot.backlogged() && path.availability() != Availability.OPEN ? 1.0 / path.bytesPerSecond() : 0;
+    }
+
+    /** Returns the time that one more byte in {@code tier} adds to the merge. */
+    private static double getReadCost(Snapshot snapshot, Tier tier) {
         TierBytes bytes = snapshot.storedBytes();
+        return getMergeSeconds(snapshot, bytes.plus(tier, 1)) - getMergeSeconds(snapshot, bytes);
+    }
+
+    /** A merge reads all tiers at once. It is expected to get half of the time of the holders' disks. */
+    private static double getMergeSeconds(Snapshot snapshot, TierBytes bytes) {
         return Math.max(
-                (double) (bytes.remoteMemory() + bytes.remoteDisk()) / snapshot.linkBytesPerSecond(),
-                (double) bytes.remoteDisk() / Math.max(1, snapshot.remote().bytesPerSecond()));
+                (double) bytes.localDisk() / snapshot.local().bytesPerSecond(),
+                Math.max(
+                        (double) (bytes.remoteMemory() + bytes.remoteDisk()) / snapshot.linkBytesPerSecond(),
+                        (double) bytes.remoteDisk() / snapshot.holderDiskBytesPerSecond() * 2));
     }
 }

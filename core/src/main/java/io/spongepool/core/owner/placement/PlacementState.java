@@ -67,60 +67,62 @@ public final class PlacementState {
     /** Decides for the ready chunks of a file, which start with {@code chunk} and need up to {@code slotBytes} each. */
     public Decision decidePlacement(Chunk chunk, int slotBytes) {
         Session session = chunk.getFile().getSession();
-        PlacementPlanner.Path local = describeLocalPath(chunk);
-        if (local.hasMemory() && local.availability() == Availability.IMMEDIATE) {
-            // The planner's choice whatever the holders offer, so a small spill opens no connection.
-            return new Decision(Action.LOCAL, 0, true);
-        }
-        selector.markActive();
-        DestinationSelector.MachineCounts machines = selector.countMachines(
-                slotBytes,
-                session.isWithinQuota(
-                        context.settings,
-                        2L * slotBytes + session.getFlushingBytes().get()));
-        // The last free slots of mostly full lenders go to wide stripes that mix tiers, not to mirrors.
-        boolean remoteMemory = machines.memoryCount() >= 2 && 2 * machines.memoryCount() >= machines.lenderCount();
-        int width = (remoteMemory ? machines.memoryCount() : machines.usableCount()) - 1;
-        Action action = PlacementPlanner.planNextChunks(new PlacementPlanner.Snapshot(
-                local,
-                new PlacementPlanner.Path(
-                        getStripeAvailability(width, local), remoteMemory, window.getBytesPerSecond()),
-                context.environment.disk().isContended(),
-                !local.hasMemory() && local.availability() == Availability.OPEN && cleanCopies.canCopy(chunk),
-                context.settings.getLinkBytesPerSecond(),
-                session.getBytesToRead(),
-                session.getStagedBytes().get() > ledger.getStagingShareBytes() / 2,
-                context.settings.isTierOrderStrict()));
-        return new Decision(action, width, local.hasMemory());
-    }
 
-    private PlacementPlanner.Path describeLocalPath(Chunk chunk) {
+        OwnedFile file = chunk.getFile();
         WriteQueue queue = capacity.getWriteQueue();
         DiskStore disk = context.environment.disk();
         long requiredBytes =
                 chunk.getSlotBytes() + Math.max(0, localPlacementBytes.get() - queue.getPendingBytes(true));
-        OwnedFile file = chunk.getFile();
         boolean small = file.isSealed() && file.getLength() <= 2L * context.settings.getChunkBytes();
         // Large files leave a reserve to small ones.
         long reserveBytes = small ? 0 : Math.min(MAX_SMALL_FILE_RESERVE_BYTES, capacity.getPoolLimitBytes() / 32);
         boolean hasMemory = capacity.getPoolFreeBytes() - reserveBytes >= requiredBytes
-                && file.getSession().isWithinQuota(context.settings, requiredBytes);
+                && session.isWithinQuota(context.settings, requiredBytes);
+        boolean hasSpace = capacity.getDiskFreeBytes() >= requiredBytes;
         long burstBytes = disk.isContended() && !small ? queue.getIdleDiskBurstBytes() : queue.getBurstBytes(true);
-        Availability availability = Availability.BACKED_UP;
-        if (capacity.getDiskFreeBytes() < requiredBytes) {
-            availability = localPlacementBytes.get() > 0 ? Availability.BACKED_UP : Availability.NO_SPACE;
-        } else if (hasMemory && burstBytes >= requiredBytes) {
-            availability = Availability.IMMEDIATE;
-        } else if (localPlacementBytes.get() < capacity.getDiskQueueLimitBytes()) {
-            availability = Availability.OPEN;
+        if (hasSpace && hasMemory && burstBytes >= requiredBytes) {
+            // This costs nothing, so a small spill opens no connection.
+            return new Decision(Action.LOCAL, 0, true);
         }
-        return new PlacementPlanner.Path(availability, hasMemory, disk.getWriteBytesPerSecond());
+        selector.markActive();
+        DestinationSelector.StripeOffer offer = selector.describeStripe(
+                session,
+                slotBytes,
+                session.isWithinQuota(
+                        context.settings,
+                        2L * slotBytes + session.getFlushingBytes().get()));
+        Availability local = getLocalAvailability(hasSpace);
+
+        Action action = PlacementPlanner.planNextChunks(new PlacementPlanner.Snapshot(
+                new PlacementPlanner.Path(local, hasMemory, disk.isContended(), disk.getWriteBytesPerSecond()),
+                new PlacementPlanner.Path(
+                        getStripeAvailability(offer.width(), local),
+                        offer.hasMemory(),
+                        offer.congested(),
+                        window.getBytesPerSecond()),
+                offer.width(),
+                !hasMemory && cleanCopies.canCopy(chunk),
+                context.settings.getLinkBytesPerSecond(),
+                Math.max(1, offer.diskBytesPerSecond()),
+                session.getBytesToRead(),
+                session.getStagedBytes().get() > ledger.getStagingShareBytes() / 2,
+                context.settings.isTierOrderStrict()));
+        return new Decision(action, offer.width(), hasMemory);
     }
 
-    private Availability getStripeAvailability(int width, PlacementPlanner.Path local) {
+    private Availability getLocalAvailability(boolean hasSpace) {
+        if (!hasSpace) {
+            return localPlacementBytes.get() > 0 ? Availability.BACKED_UP : Availability.CLOSED;
+        }
+        return localPlacementBytes.get() < capacity.getDiskQueueLimitBytes()
+                ? Availability.OPEN
+                : Availability.BACKED_UP;
+    }
+
+    private Availability getStripeAvailability(int width, Availability local) {
         boolean suspended = context.getNanos() - lastAbortNanos < ABORT_BACKOFF_NANOS;
-        if (width <= 0 || (suspended && local.availability() != Availability.NO_SPACE)) {
-            return Availability.NO_SPACE;
+        if (width == 0 || (suspended && local != Availability.CLOSED)) {
+            return Availability.CLOSED;
         }
         return !suspended && window.isOpen() && waitingPlacementCount.getAsInt() <= width
                 ? Availability.OPEN

@@ -24,7 +24,14 @@ public final class StripeWindow {
 
     /** Returns the rate over the time in which any stripe was in flight. */
     long getBytesPerSecond() {
-        return bytesPerSecond;
+        advanceClock();
+        // Stripes that have stalled would otherwise keep their last rate.
+        return Math.max(
+                1,
+                sampleNanos < 4 * SAMPLE_NANOS
+                        ? bytesPerSecond
+                        : Math.min(bytesPerSecond, (long)
+                                ((double) (sampleBytes + inFlightBytes.get()) * Durations.SECOND / sampleNanos)));
     }
 
     boolean isOpen() {

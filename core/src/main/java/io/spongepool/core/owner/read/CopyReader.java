@@ -139,6 +139,7 @@ public final class CopyReader {
             ledger.markDamaged(chunk, location);
             onFailure.accept(failure);
         };
+        CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(chunk);
         if (location instanceof Location.MemorySlot slot) {
             context.environment
                     .localMemory()
@@ -148,13 +149,10 @@ public final class CopyReader {
                     .disk()
                     .readCached(
                             slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
+        } else if (cleanCopy != null) {
+            new CleanCopyRead(range, cleanCopy, tryCancel, callback).start();
         } else if (location instanceof Location.LocalDisk slot) {
-            CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(chunk);
-            if (cleanCopy == null) {
-                readDiskCopy(range, slot, tryCancel, Callback.of(callback::onSuccess, onDamage));
-            } else {
-                new CleanCopyRead(range, cleanCopy, tryCancel, callback).start();
-            }
+            readDiskCopy(range, slot, tryCancel, Callback.of(callback::onSuccess, onDamage));
         } else if (location instanceof Location.Remote remote) {
             readRemoteCopy(range, remote, tryCancel, Callback.of(callback::onSuccess, onFailure));
         } else {

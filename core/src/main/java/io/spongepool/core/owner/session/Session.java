@@ -45,12 +45,15 @@ public final class Session {
     /** The same for all sessions of this session's user. */
     final ByteCounter userMemoryBytes;
 
-    private final ByteCounter cleanCopyBytes = new ByteCounter("session clean copies");
+    /** The chunks with a clean copy, by the tier of their committed location. */
+    private TierBytes cleanCopyBytes = TierBytes.ZERO;
+
     private final MetadataBudget metadata;
     private long metadataBytes;
     private TierBytes writtenBytes = TierBytes.ZERO;
     private TierBytes storedBytes = TierBytes.ZERO;
 
+    private long expectedBytes;
     private boolean attached;
     private long detachNanos;
 
@@ -113,6 +116,15 @@ public final class Session {
         this.storedBytes = storedBytes;
     }
 
+    public void setExpectedBytes(long bytes) {
+        expectedBytes = bytes;
+    }
+
+    /** Returns the bytes that the session has written or, if that is more, has announced. */
+    public long estimateTotalBytes() {
+        return Math.max(expectedBytes, writtenBytes.getTotal());
+    }
+
     public boolean isAttached() {
         return attached;
     }
@@ -164,15 +176,19 @@ public final class Session {
         chargeMetadata(-metadataBytes);
     }
 
-    public void chargeCleanCopy(long delta) {
-        cleanCopyBytes.add(delta);
+    public void chargeCleanCopy(Tier replacedTier, long delta) {
+        cleanCopyBytes = cleanCopyBytes.plus(replacedTier, delta);
         chargeMemory(delta);
     }
 
     /** Returns the stored bytes by the tier from which they will be read. */
     public TierBytes getBytesToRead() {
-        long copiedBytes = Math.min(cleanCopyBytes.get(), storedBytes.localDisk());
-        return storedBytes.plus(Tier.LOCAL_DISK, -copiedBytes).plus(Tier.REMOTE_MEMORY, copiedBytes);
+        long localBytes = Math.min(cleanCopyBytes.localDisk(), storedBytes.localDisk());
+        long remoteBytes = Math.min(cleanCopyBytes.remoteDisk(), storedBytes.remoteDisk());
+        return storedBytes
+                .plus(Tier.LOCAL_DISK, -localBytes)
+                .plus(Tier.REMOTE_DISK, -remoteBytes)
+                .plus(Tier.REMOTE_MEMORY, localBytes + remoteBytes);
     }
 
     public void chargeMemory(long delta) {

@@ -18,6 +18,7 @@ import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.owner.session.Stripe;
 import io.spongepool.core.owner.transfer.Mover;
 import io.spongepool.core.owner.transfer.StripePlacement;
+import io.spongepool.protocol.Tier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -207,7 +208,7 @@ public final class StagingFlusher {
                         Callback.of(
                                 data -> {
                                     if (decision.action() == PlacementPlanner.Action.LOCAL_WITH_CLEAN_COPY) {
-                                        cleanCopies.startCopy(chunk, data.share());
+                                        cleanCopies.startCopy(chunk, Tier.LOCAL_DISK, data.share());
                                     }
                                     mover.moveChunk(chunk, purpose, data, completion);
                                 },

@@ -28,6 +28,7 @@ import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.pool.WriteQueue;
 import io.spongepool.core.status.Metric;
+import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -164,7 +165,7 @@ public final class Mover {
         waitingMoves.remove(move);
         move.startAttempt();
         if (destination instanceof Destination.Remote remote) {
-            putToHolder(move, remote.holder(), remote.target());
+            putToHolder(move, remote);
         } else {
             writeLocally(move, destination == Destination.Local.MEMORY);
         }
@@ -186,7 +187,9 @@ public final class Mover {
                         }));
     }
 
-    private void putToHolder(Move move, RemoteHolder holder, PutTarget target) {
+    private void putToHolder(Move move, Destination.Remote destination) {
+        RemoteHolder holder = destination.holder();
+        PutTarget target = destination.target();
         Chunk chunk = move.getChunk();
         // Each attempt has its own number, so that a late delete never hits a chunk that moved away and back.
         long sequence = identity.allocateSequence();
@@ -196,6 +199,9 @@ public final class Mover {
         holder.getPutWindow().addBytes(reservation.inMemory(), chunk.getSlotBytes());
         holder.getLease().startPut(sequence);
         move.getDestinationMachines().add(holder.getNode().machineId());
+        if (destination.cleanCopy() && cleanCopies.canCopy(chunk)) {
+            cleanCopies.startCopy(chunk, Tier.REMOTE_DISK, move.getData().share());
+        }
         long startNanos = context.getNanos();
         boolean immediate = reservation.inMemory() && holder.getBurstBytes() >= 0;
         holders.sendRequest(
@@ -207,7 +213,8 @@ public final class Mover {
                         target,
                         LeaseRenewer.getLeaseMillis(context.settings),
                         chunk.getChecksum(),
-                        StreamIds.getRemoteStreamId(chunk, context.settings),
+                        StreamIds.getRemoteStreamId(chunk, cleanCopies.hasCopy(chunk), context.settings),
+                        destination.priority(),
                         move.getData().share()),
                 RequestTable.DATA_TIMEOUT_NANOS,
                 reply -> {

@@ -28,10 +28,10 @@ final class StreamIds {
     }
 
     /** A holder gets few chunks of each file, so a session has one stream there. */
-    static long getRemoteStreamId(Chunk chunk, CoreSettings settings) {
+    static long getRemoteStreamId(Chunk chunk, boolean hasCleanCopy, CoreSettings settings) {
         Session session = chunk.getFile().getSession();
         return session.getStoredBytes().getTotal() < MIN_REMOTE_STREAM_CHUNKS * settings.getChunkBytes()
                 ? SHARED_STREAM_ID
-                : session.getNumber() + 1;
+                : (hasCleanCopy ? ~session.getNumber() : session.getNumber() + 1);
     }
 }

@@ -1,0 +1,187 @@
+package io.spongepool.simulator;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.simulator.ScaleScenario.Task;
+import io.spongepool.simulator.ScaleScenario.Worker;
+import io.spongepool.simulator.model.SimulatedNode.Hardware;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The large clusters that the simulator knows. Those with a benchmark scenario's name have its sizes and rates. */
+public final class ScaleScenarios {
+    static final List<String> NAMES =
+            List.of("peak", "peak-4tb", "peak-12tb", "busy-peak", "rolling-peak", "true-peak", "herd", "fast-disk");
+
+    private static final long MEGABYTE = 1_000_000L;
+    private static final long GIGABYTE = 1_000_000_000L;
+    private static final long HEADROOM_BYTES = 8L << 30;
+    private static final long LINK_RATE = 1_180_000_000L;
+    private static final long DISK_RATE = 150L << 20;
+    private static final long SEEK_NANOS = 8 * Durations.MILLISECOND;
+    private static final int BUFFER_CHUNKS = 48;
+    private static final int DEFAULT_BUFFER_CHUNKS = 128;
+    private static final Duration BACKING_TIME = Duration.ofSeconds(50);
+
+    private ScaleScenarios() {}
+
+    /** Returns the scenario {@code name} with {@code workerCount} workers, three fifths of which run a task. */
+    static ScaleScenario create(String name, int workerCount) {
+        return switch (name) {
+            case "peak" -> createPeak(workerCount, 400 * MEGABYTE);
+            case "peak-4tb" -> createPeak(workerCount, 200 * MEGABYTE);
+            case "peak-12tb" -> createPeak(workerCount, 600 * MEGABYTE);
+            case "busy-peak" -> create("peak", workerCount).withWorkers(worker -> new Worker(worker.hardware(), true));
+            case "rolling-peak" -> createRollingPeak(workerCount);
+            case "true-peak" -> createTruePeak(workerCount);
+            case "herd" -> createHerd(workerCount, DISK_RATE / 10, SEEK_NANOS);
+            case "fast-disk" -> createHerd(workerCount, 1700 * MEGABYTE / 8, 0);
+            default -> throw new IllegalArgumentException("Unknown scenario '" + name + "'; expected one of " + NAMES);
+        };
+    }
+
+    /**
+     * Returns spills of 30 to 80 GB on 10 Gbit/s links, with 10 TB of idle memory for each 300 tasks. Chunks of 32 MiB
+     * keep the number of events manageable. Spills and chunks are divided by {@code sizeDivisor}, a power of two.
+     */
+    public static ScaleScenario createTrueSize(int nodeCount, int taskCount, int sizeDivisor) {
+        long idleBytes = 10_000 * GIGABYTE / 300 * taskCount / (nodeCount - taskCount);
+        long maxBytes = 80 * GIGABYTE / sizeDivisor;
+        return new ScaleScenario(
+                createList(
+                        nodeCount,
+                        index -> createWorker(
+                                index < taskCount ? 0 : idleBytes, HEADROOM_BYTES / sizeDivisor, DISK_RATE, 0)),
+                1,
+                40,
+                (32 << 20) / sizeDivisor,
+                BUFFER_CHUNKS,
+                LINK_RATE,
+                BACKING_TIME,
+                createList(taskCount, index -> new Task(index, maxBytes - maxBytes * 5 / 8 * index / taskCount)));
+    }
+
+    /** Returns the benchmark scenario {@code scale}: spills of 100 to 800 MB, which need a third of the idle memory. */
+    static ScaleScenario createSkewed(int nodeCount, int taskCount) {
+        return new ScaleScenario(
+                createList(
+                        nodeCount,
+                        index -> createWorker(
+                                index < taskCount ? 0 : 128L << 20, HEADROOM_BYTES / 100, DISK_RATE / 10, 0)),
+                4,
+                100,
+                256 << 10,
+                BUFFER_CHUNKS,
+                LINK_RATE / 10,
+                BACKING_TIME,
+                createList(taskCount, index -> new Task(index, 100 * MEGABYTE + 700 * MEGABYTE / (index + 1))));
+    }
+
+    /** The first three fifths of the workers have no idle memory. The others have from a fifth to 1.8 times the mean. */
+    private static List<Worker> createWorkers(
+            int count, long meanIdleBytes, long headroomBytes, long diskRate, long seekNanos) {
+        int ownerCount = getOwnerCount(count);
+        return createList(
+                count,
+                index -> createWorker(
+                        index < ownerCount
+                                ? 0
+                                : interpolateBytes(
+                                        meanIdleBytes / 5,
+                                        meanIdleBytes / 5 * 9,
+                                        index - ownerCount,
+                                        count - ownerCount),
+                        headroomBytes,
+                        diskRate,
+                        seekNanos));
+    }
+
+    private static ScaleScenario createPeak(int workerCount, long meanIdleBytes) {
+        int taskCount = getOwnerCount(workerCount);
+        return createScaled(
+                createWorkers(workerCount, meanIdleBytes, HEADROOM_BYTES / 100, DISK_RATE / 10, SEEK_NANOS),
+                index -> interpolateBytes(300 * MEGABYTE, 800 * MEGABYTE, index, taskCount));
+    }
+
+    /** The tasks of the peak arrive over 20 s in random order, and two thirds of them compute. */
+    private static ScaleScenario createRollingPeak(int workerCount) {
+        SplittableRandom random = new SplittableRandom(1);
+        return create("peak", workerCount)
+                .withTasks(task -> new Task(
+                        task.workerIndex(),
+                        task.bytes(),
+                        task.runBytes(),
+                        random.nextLong(20 * Durations.SECOND),
+                        List.of(0L, 40 * MEGABYTE, 150 * MEGABYTE).get(random.nextInt(3)),
+                        false));
+    }
+
+    /** The peak at its true sizes and rates. Chunks of 16 MiB keep the number of events manageable. */
+    private static ScaleScenario createTruePeak(int workerCount) {
+        int taskCount = getOwnerCount(workerCount);
+        return new ScaleScenario(
+                createWorkers(workerCount, 40 * GIGABYTE, HEADROOM_BYTES, DISK_RATE, SEEK_NANOS),
+                1,
+                40,
+                16 << 20,
+                DEFAULT_BUFFER_CHUNKS,
+                LINK_RATE,
+                BACKING_TIME,
+                createList(
+                        taskCount,
+                        index -> new Task(
+                                index,
+                                interpolateBytes(30 * GIGABYTE, 80 * GIGABYTE, index, taskCount),
+                                4 * GIGABYTE,
+                                0,
+                                0,
+                                false)));
+    }
+
+    private static ScaleScenario createHerd(int workerCount, long diskRate, long seekNanos) {
+        return createScaled(
+                createWorkers(workerCount, 500 * MEGABYTE, HEADROOM_BYTES / 100, diskRate, seekNanos),
+                index -> 800 * MEGABYTE / (index + 1));
+    }
+
+    /** Rates and times are divided by 10, sizes by 100 and chunks by 8, as in the benchmarks. */
+    private static ScaleScenario createScaled(List<Worker> workers, IntFunction<Long> taskBytes) {
+        return new ScaleScenario(
+                workers,
+                1,
+                workers.size(),
+                128 << 10,
+                DEFAULT_BUFFER_CHUNKS,
+                LINK_RATE / 10,
+                BACKING_TIME.dividedBy(10),
+                createList(
+                        getOwnerCount(workers.size()),
+                        index -> new Task(index, taskBytes.apply(index), 40L << 20, 0, 0, false)));
+    }
+
+    /** The pool takes all but a quarter of the headroom, which is an eighth of a worker's memory. */
+    static Worker createWorker(long idleBytes, long headroomBytes, long diskRate, long seekNanos) {
+        return new Worker(
+                new Hardware(
+                        idleBytes + headroomBytes / 4 * 3,
+                        (long) (Hardware.DIRTY_RATIO * (idleBytes + headroomBytes)),
+                        2000 * GIGABYTE,
+                        diskRate,
+                        seekNanos),
+                false);
+    }
+
+    static <T> List<T> createList(int count, IntFunction<T> factory) {
+        return IntStream.range(0, count).mapToObj(factory).toList();
+    }
+
+    private static int getOwnerCount(int workerCount) {
+        return workerCount * 3 / 5;
+    }
+
+    private static long interpolateBytes(long first, long last, int index, int count) {
+        return first + (last - first) * index / Math.max(1, count - 1);
+    }
+}
