@@ -34,10 +34,23 @@ A retry should avoid the pool that failed its predecessor, but runs on another m
 |---|---|
 | A marker file in the job's staging directory | Not built. Spark has no such directory, and a killed attempt writes no marker |
 | Every attempt after the first uses the disk | Not built. A job whose spills fit only in the pool would have no retry |
-| Odd attempts use the disk | Chosen. It needs no state, and four attempts try each way twice |
+| Odd attempts use the disk | Built first. It needs no state, but the first retry after a preemption and the first speculative attempt ran at the stock speed, and those are the tasks that a job waits for |
+| An attempt uses the disk if its number is at least the failure limit less one | Chosen. Failures never exceed the attempt number, so the attempt whose failure would fail the job is always one of these |
 
-The price is that the first retry after a preemption, and the first speculative attempt, run at the stock speed. Three fault
-tests counted on attempt 1 having a session. They now fail or kill the odd attempts and check the even ones.
+A pool that keeps losing data now costs a task three attempts and not one. Spark restarts a barrier stage as a whole, so there
+the stage's attempt number counts.
+
+## The counter limit
+
+MapReduce fails a job with over 120 counters, counted over all tasks in the application master. Stock uses 8, so a job with
+112 of its own failed on our first counter, even without a node.
+
+| Option | Outcome |
+|---|---|
+| Publish only if the task has room | Not built. The job's counters may all be in the mappers, and a reducer cannot see them |
+| Raise the limit from the plugin | Not built. The master, the history server and the client each check their own |
+| Counters only on request | Not built. The report would be empty by default |
+| File system counters, one scheme for each | Chosen. They are exempt in MapReduce and Tez, up to 100 schemes. The names are ugly, and dashboards must change |
 
 ## Shuffle writers of plugins
 

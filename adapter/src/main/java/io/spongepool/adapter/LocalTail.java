@@ -44,7 +44,9 @@ final class LocalTail extends OutputStream {
             throw new IOException("The local file of " + name + " is closed");
         }
         if (output == null) {
-            store.switchToLocalDisk("the node refused a write to " + name + " for lack of space or quota");
+            store.switchToLocalDisk(
+                    SpillCounter.FALLBACK_REFUSED,
+                    "the node refused a write to " + name + " for lack of space or quota");
             file = allocator.allocateFile(name);
             store.addLocalTail(this);
             output = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES);

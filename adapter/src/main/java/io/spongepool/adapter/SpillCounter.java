@@ -11,10 +11,28 @@ public enum SpillCounter {
     /** Time in Spongepool calls, summed over the attempt's threads. */
     BLOCKED_MILLIS,
     /** 1 if the attempt has sent any spill to the engine's own directories. */
-    FALLBACK_TASKS;
+    FALLBACK_TASKS,
+    /** The next four divide {@link #FALLBACK_TASKS} by cause. Here no node answered, or a write to it failed. */
+    FALLBACK_NO_NODE,
+    /** The pool was full, or a quota was reached. */
+    FALLBACK_REFUSED,
+    /** See {@link RetryPolicy}. */
+    FALLBACK_LAST_ATTEMPT,
+    /** The adapter does not know this version of the engine, or the job's plugin. */
+    FALLBACK_UNSUPPORTED;
 
-    /** The counter group in MapReduce and Tez. */
-    public static final String GROUP = "Spongepool";
+    /**
+     * MapReduce and Tez fail a job that has too many counters, and a task cannot see those of the other tasks. Only the
+     * counters of file systems, in this group, are exempt.
+     */
+    public static final String MAPREDUCE_GROUP = "org.apache.hadoop.mapreduce.FileSystemCounter";
+
+    public static final String TEZ_GROUP = "org.apache.tez.common.counters.FileSystemCounter";
+
+    /** Returns the name as a file system's counter: a scheme without underscores, and one of the engines' fixed keys. */
+    public String getFileSystemName() {
+        return "SPONGEPOOL-" + name().replace('_', '-') + (name().endsWith("_BYTES") ? "_BYTES_WRITTEN" : "_WRITE_OPS");
+    }
 
     /** An engine's counters. */
     public interface Sink {

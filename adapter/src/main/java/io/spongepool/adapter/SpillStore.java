@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The session opens at the first spill. If it cannot, the attempt uses local disk.
  *   <li>After a refused write, the rest of that file and all later files go to local disk.
  *   <li>Lost data fails the attempt, through its {@link FailureRecord}.
- *   <li>An attempt with an odd number uses local disk, so a job never depends on Spongepool twice in a row.
+ *   <li>A task's last attempt uses local disk; see {@link RetryPolicy}.
  * </ul>
  */
 public final class SpillStore implements AutoCloseable {
@@ -35,7 +35,7 @@ public final class SpillStore implements AutoCloseable {
     private final String socket;
     private final String taskName;
     private final FailureRecord failureRecord;
-    private final AtomicBoolean hasFallenBack = new AtomicBoolean();
+    private final AtomicReference<@Nullable Fallback> fallback = new AtomicReference<>();
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong sealedFileCount = new AtomicLong();
     private final AtomicLong heapBytes = new AtomicLong();
@@ -43,10 +43,21 @@ public final class SpillStore implements AutoCloseable {
     private final Set<LocalTail> localTails = ConcurrentHashMap.newKeySet();
     private final Map<SpillCounter, Long> publishedCounters = new EnumMap<>(SpillCounter.class);
     private @Nullable OpenListener openListener;
-    private @Nullable String bypassReason;
+    private @Nullable Fallback bypass;
+    private long failedOpenNanos;
     private @Nullable SpillSession session;
     private boolean allowsHeapFiles;
     private volatile boolean isClosed;
+
+    private static final class Fallback {
+        final SpillCounter cause;
+        final String reason;
+
+        Fallback(SpillCounter cause, String reason) {
+            this.cause = cause;
+            this.reason = reason;
+        }
+    }
 
     /** Prepares an engine for files in Spongepool. */
     public interface OpenListener {
@@ -58,14 +69,14 @@ public final class SpillStore implements AutoCloseable {
      * Creates a store without contacting the node.
      *
      * @param socket the node's socket, or null or blank for the client's default
-     * @param attemptNumber 0 for a task's first attempt
+     * @param isLastAttempt the result of {@link RetryPolicy}
      */
-    public SpillStore(@Nullable String socket, String taskName, int attemptNumber) {
+    public SpillStore(@Nullable String socket, String taskName, boolean isLastAttempt) {
         this.socket = socket == null ? "" : socket.trim();
         this.taskName = taskName;
         this.failureRecord = new FailureRecord(taskName);
-        if (attemptNumber % 2 == 1) {
-            bypassReason = "attempt " + attemptNumber + " is a retry or speculative";
+        if (isLastAttempt) {
+            bypass = new Fallback(SpillCounter.FALLBACK_LAST_ATTEMPT, "its failure could fail the job");
         }
     }
 
@@ -87,10 +98,10 @@ public final class SpillStore implements AutoCloseable {
 
     /** Opens the session unless the attempt has fallen back, and returns {@link #isOpen}. */
     public synchronized boolean tryOpen() {
-        if (bypassReason != null && hasFallenBack.compareAndSet(false, true)) {
-            LOGGER.info("{} spills to local disk instead of Spongepool, because {}", taskName, bypassReason);
+        if (bypass != null && fallback.compareAndSet(null, bypass)) {
+            LOGGER.info("{} spills to local disk instead of Spongepool, because {}", taskName, bypass.reason);
         }
-        if (session == null && !isClosed && !hasFallenBack.get()) {
+        if (session == null && !isClosed && fallback.get() == null) {
             openSession();
         }
         return isOpen();
@@ -110,30 +121,33 @@ public final class SpillStore implements AutoCloseable {
     /** Returns a file that starts in Spongepool if it can, and otherwise in the file that {@code allocator} names. */
     public synchronized StoredFile createFile(String name, LocalFileAllocator allocator) {
         boolean startsInHeap =
-                allowsHeapFiles && session == null && bypassReason == null && !hasFallenBack.get() && !isClosed;
+                allowsHeapFiles && session == null && bypass == null && fallback.get() == null && !isClosed;
         LocalTail tail = new LocalTail(this, name, allocator);
         return startsInHeap
                 ? new StoredFile(this, name, new HeapContent(heapBudget), null, tail)
                 : new StoredFile(this, name, null, createHead(), tail);
     }
 
-    /** Sends all later files to local disk, counts the attempt in {@code FALLBACK_TASKS} and warns once. */
-    public void switchToLocalDisk(String reason) {
+    /** Sends all later files to local disk, counts the attempt in {@code FALLBACK_TASKS} and {@code cause}, and warns once. */
+    public void switchToLocalDisk(SpillCounter cause, String reason) {
         // No lock: the client calls this under its own, which publishCounters acquires after this object's.
-        if (hasFallenBack.compareAndSet(false, true)) {
+        if (fallback.compareAndSet(null, new Fallback(cause, reason))) {
             LOGGER.warn("Spongepool is unavailable, so {} spills to local disk: {}", taskName, reason);
         }
     }
 
     /** As {@link #switchToLocalDisk} for an expected case: it does not warn, and counts only if a spill follows. */
     public synchronized void bypassPool(String reason) {
-        bypassReason = reason;
+        bypass = new Fallback(SpillCounter.FALLBACK_UNSUPPORTED, reason);
     }
 
     /** Passes each counter's change since the previous call to {@code sink}. Call it again after {@link #close}. */
     public synchronized void publishCounters(SpillCounter.Sink sink) {
-        publishCounter(sink, SpillCounter.FALLBACK_TASKS, hasFallenBack.get() ? 1 : 0);
-        if (session == null && sealedFileCount.get() == 0) {
+        Fallback current = fallback.get();
+        if (current != null) {
+            publishCounter(sink, SpillCounter.FALLBACK_TASKS, 1);
+            publishCounter(sink, current.cause, 1);
+        } else if (session == null && sealedFileCount.get() == 0) {
             return;
         }
         SpillStatistics statistics = fetchStatistics();
@@ -173,11 +187,11 @@ public final class SpillStore implements AutoCloseable {
 
     /** Returns null if the file must go to local disk. */
     synchronized @Nullable SpillFile createHead() {
-        if (tryOpen() && session != null && !hasFallenBack.get()) {
+        if (tryOpen() && session != null && fallback.get() == null) {
             try {
                 return session.createFile();
             } catch (IOException e) {
-                switchToLocalDisk(e.toString());
+                switchToLocalDisk(SpillCounter.FALLBACK_NO_NODE, e.toString());
             }
         }
         return null;
@@ -228,10 +242,11 @@ public final class SpillStore implements AutoCloseable {
                         stored.localDisk(),
                         stored.remoteDisk()),
                 statistics.readBytes(),
-                statistics.blockedNanos());
+                statistics.blockedNanos() + failedOpenNanos);
     }
 
     private void openSession() {
+        long startNanos = System.nanoTime();
         try {
             session =
                     SpillSession.open(socket.isEmpty() ? SpillSession.getDefaultSocket() : Paths.get(socket), taskName);
@@ -239,8 +254,10 @@ public final class SpillStore implements AutoCloseable {
                 openListener.onOpen();
             }
         } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {
-            switchToLocalDisk(e.toString());
+            switchToLocalDisk(
+                    session == null ? SpillCounter.FALLBACK_NO_NODE : SpillCounter.FALLBACK_UNSUPPORTED, e.toString());
             closeSession();
+            failedOpenNanos = System.nanoTime() - startNanos;
             session = null;
         }
     }

@@ -236,7 +236,7 @@ public final class StoredFile {
             failureRecord.recordFailure("write", name, cause);
         }
         // Pig would retry the spill for every added tuple, and drops a failed file without deleting it.
-        store.switchToLocalDisk(cause.toString());
+        store.switchToLocalDisk(SpillCounter.FALLBACK_NO_NODE, cause.toString());
         delete();
         return failureRecord.describeFailure("write", name, cause);
     }

@@ -54,8 +54,8 @@ class SpillStoreTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, true", "1, false", "2, true", "1001, false"})
-    void alternatesAttemptsBetweenPoolAndLocalDisk(int attemptNumber, boolean expectsPool) throws IOException {
+    @CsvSource({"0, true", "1, true", "2, true", "3, false", "4, false", "1001, true", "1003, false"})
+    void usesLocalDiskOnlyInAttemptsThatMayBeTheLast(int attemptNumber, boolean expectsPool) throws IOException {
         try (SpillStore store = createStore(attemptNumber)) {
             assertThat(publishCounters(store)).isEmpty();
             StoredFile file = writeFile(store, "run", 300_000);
@@ -89,7 +89,7 @@ class SpillStoreTest {
 
     @Test
     void rejectsNegativeReadLength() throws IOException {
-        try (SpillStore store = createStore(1);
+        try (SpillStore store = createStore(3);
                 StoredInputStream input = writeFile(store, "run", 100).openInputStream()) {
             input.seek(50);
             assertThatThrownBy(() -> input.read(new byte[10], 0, -1)).isInstanceOf(IndexOutOfBoundsException.class);
@@ -162,7 +162,8 @@ class SpillStoreTest {
     @ValueSource(booleans = {true, false})
     void movesFileThatOutgrowsTheHeap(boolean hasNode) throws IOException {
         int length = HeapBudget.ATTEMPT_LIMIT_BYTES;
-        try (SpillStore store = hasNode ? createStore(0) : new SpillStore(directory + "/absent.sock", "test task", 0)) {
+        try (SpillStore store =
+                hasNode ? createStore(0) : new SpillStore(directory + "/absent.sock", "test task", false)) {
             store.allowHeapFiles();
             StoredFile small = writeFile(store, "small", 1000);
             StoredFile large = writeFile(store, "large", length);
@@ -181,13 +182,16 @@ class SpillStoreTest {
             });
             assertThat(store.tryOpen()).isFalse();
             assertThat(store.tryCreateFile("run", this::allocateFile)).isEmpty();
-            assertThat(publishCounters(store)).containsOnlyKeys(FALLBACK_TASKS);
+            assertThat(publishCounters(store))
+                    .containsEntry(FALLBACK_TASKS, 1L)
+                    .containsEntry(SpillCounter.FALLBACK_UNSUPPORTED, 1L)
+                    .doesNotContainKey(SPILLED_BYTES);
         }
     }
 
     @Test
     void movesContentToThePathOfItsOwnTail() throws IOException {
-        try (SpillStore store = createStore(1)) {
+        try (SpillStore store = createStore(3)) {
             writeFile(store, "run", 300_000).moveToLocalFile(allocateFile("run"));
         }
         assertThat(directory.toFile().list()).containsExactly("run");
@@ -196,7 +200,7 @@ class SpillStoreTest {
 
     @Test
     void failsLaterOperationsAndOutputAfterFailedRead() throws IOException {
-        try (SpillStore store = createStore(1)) {
+        try (SpillStore store = createStore(3)) {
             StoredFile lost = writeFile(store, "lost", 100_000);
             StoredFile intact = writeFile(store, "intact", 100_000);
             Files.write(directory.resolve("lost"), new byte[10]);
@@ -213,7 +217,7 @@ class SpillStoreTest {
 
     @Test
     void recordsRecoverableWriteFailureOnlyIfTheFileIsRead() {
-        try (SpillStore store = createStore(1)) {
+        try (SpillStore store = createStore(3)) {
             StoredFile file = store.createFile("run", name -> {
                 throw new OutOfMemoryError("injected");
             });
@@ -247,7 +251,10 @@ class SpillStoreTest {
     }
 
     private SpillStore createStore(int attemptNumber) {
-        return new SpillStore(" " + cluster.getNode(0).getSocket(), "test task", attemptNumber);
+        return new SpillStore(
+                " " + cluster.getNode(0).getSocket(),
+                "test task",
+                RetryPolicy.isLastMapReduceAttempt(attemptNumber, 4));
     }
 
     private File allocateFile(String name) {

@@ -1,5 +1,6 @@
 package io.spongepool.agent;
 
+import io.spongepool.adapter.SpillCounter;
 import io.spongepool.adapter.SpillStore;
 import java.io.File;
 import java.io.FileOutputStream;
@@ -104,7 +105,7 @@ public final class DeferredFile extends File {
                     redirectedOutput.write(buffer, 0, count);
                 }
             } catch (IOException e) {
-                store.switchToLocalDisk(e.toString());
+                store.switchToLocalDisk(SpillCounter.FALLBACK_NO_NODE, e.toString());
                 redirected.delete();
                 return;
             }

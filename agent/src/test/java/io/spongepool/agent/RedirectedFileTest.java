@@ -111,7 +111,7 @@ class RedirectedFileTest {
     }
 
     private SpillStore createStore() {
-        return new SpillStore(cluster.getNode(0).getSocket().toString(), "test task", 0);
+        return new SpillStore(cluster.getNode(0).getSocket().toString(), "test task", false);
     }
 
     private File getLocalFile() {

@@ -1,8 +1,8 @@
 package io.spongepool.demo;
 
+import io.spongepool.adapter.SpillCounter;
 import io.spongepool.demo.retail.JobResult;
 import io.spongepool.demo.retail.RetailJob;
-import io.spongepool.hadoop.SpongepoolCounter;
 import io.spongepool.hadoop.SpongepoolProperties;
 import io.spongepool.hadoop.SpongepoolShuffle;
 import io.spongepool.node.cluster.LocalCluster;
@@ -89,7 +89,7 @@ public final class DemoMain {
         boolean killedDuringJob = killLender(cluster, job);
         JobResult actual = awaitResult("spongepool", job);
         printCounters(actual, owner);
-        if (!killedDuringJob || actual.getCounter(SpongepoolCounter.FALLBACK_TASKS) > 0) {
+        if (!killedDuringJob || actual.getCounter(SpillCounter.FALLBACK_TASKS) > 0) {
             throw new IOException("a task fell back to local disk, or the job ended before a lender was killed");
         }
 
@@ -160,16 +160,16 @@ public final class DemoMain {
 
     private static void printCounters(JobResult result, LocalNode owner) throws IOException {
         System.out.println();
-        printSize("Spilled", result.getCounter(SpongepoolCounter.SPILLED_BYTES));
-        printSize("  local memory", result.getCounter(SpongepoolCounter.LOCAL_MEMORY_BYTES));
-        printSize("  remote memory", result.getCounter(SpongepoolCounter.REMOTE_MEMORY_BYTES));
-        printSize("  local disk", result.getCounter(SpongepoolCounter.LOCAL_DISK_BYTES));
-        printSize("  remote disk", result.getCounter(SpongepoolCounter.REMOTE_DISK_BYTES));
+        printSize("Spilled", result.getCounter(SpillCounter.SPILLED_BYTES));
+        printSize("  local memory", result.getCounter(SpillCounter.LOCAL_MEMORY_BYTES));
+        printSize("  remote memory", result.getCounter(SpillCounter.REMOTE_MEMORY_BYTES));
+        printSize("  local disk", result.getCounter(SpillCounter.LOCAL_DISK_BYTES));
+        printSize("  remote disk", result.getCounter(SpillCounter.REMOTE_DISK_BYTES));
         printSize("Rebuilt from parity", owner.getMetric("REBUILT_BYTES_TOTAL"));
         System.out.printf(
                 "%-20s %6.1f s of %.1f s%n",
                 "Blocked in spill I/O",
-                result.getCounter(SpongepoolCounter.BLOCKED_MILLIS) / 1e3,
+                result.getCounter(SpillCounter.BLOCKED_MILLIS) / 1e3,
                 result.getElapsedSeconds());
     }
 

@@ -1,5 +1,6 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.SpillCounter;
 import java.io.IOException;
 import org.apache.hadoop.mapred.MapOutputCollector;
 import org.apache.hadoop.mapred.MapTask.MapOutputBuffer;
@@ -25,7 +26,7 @@ public final class SpongepoolMapOutputCollector<K, V> extends MapOutputBuffer<K,
             redirector = new MapBufferRedirector(this, context, attempt);
             redirector.redirectPaths();
         } catch (NoSuchFieldException e) {
-            attempt.getStore().switchToLocalDisk(e.toString());
+            attempt.getStore().switchToLocalDisk(SpillCounter.FALLBACK_UNSUPPORTED, e.toString());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.spongepool.hadoop;
 
+import io.spongepool.adapter.SpillCounter;
 import io.spongepool.adapter.SpillStore;
 import java.io.IOException;
 import org.apache.hadoop.fs.LocalFileSystem;
@@ -31,7 +32,7 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
         try {
             factorFields = new MergeFactorFields();
         } catch (NoSuchFieldException e) {
-            store.switchToLocalDisk(e.toString());
+            store.switchToLocalDisk(SpillCounter.FALLBACK_UNSUPPORTED, e.toString());
             return super.createMergeManager(context);
         }
         reaper = SessionReaper.watchCurrentThread(attempt);

@@ -1,6 +1,7 @@
 package io.spongepool.hadoop;
 
 import io.spongepool.adapter.LocalFileAllocator;
+import io.spongepool.adapter.RetryPolicy;
 import io.spongepool.adapter.SpillCounter;
 import io.spongepool.adapter.SpillStore;
 import io.spongepool.adapter.VersionRange;
@@ -12,6 +13,7 @@ import org.apache.hadoop.fs.LocalDirAllocator;
 import org.apache.hadoop.mapred.Reporter;
 import org.apache.hadoop.mapreduce.MRConfig;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
+import org.apache.hadoop.mapreduce.TaskType;
 import org.apache.hadoop.util.VersionInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,13 @@ final class TaskAttempt implements SpillCounter.Sink, LocalFileAllocator {
     TaskAttempt(TaskAttemptID id, Configuration configuration, Reporter reporter) {
         this.configuration = configuration;
         this.reporter = reporter;
-        this.store = new SpillStore(configuration.get(SpongepoolProperties.SOCKET), id.toString(), id.getId());
+        int maxFailureCount = configuration.getInt(
+                RetryPolicy.getMapReduceProperty(id.getTaskType() == TaskType.MAP),
+                RetryPolicy.DEFAULT_MAX_FAILURE_COUNT);
+        this.store = new SpillStore(
+                configuration.get(SpongepoolProperties.SOCKET),
+                id.toString(),
+                RetryPolicy.isLastMapReduceAttempt(id.getId(), maxFailureCount));
         store.getFailureRecord().setMessageFormat("Cannot %1$s spill %2$s %4$s Spongepool");
     }
 
@@ -40,7 +48,7 @@ final class TaskAttempt implements SpillCounter.Sink, LocalFileAllocator {
     boolean acceptVersions() {
         String mismatch = findVersionMismatch();
         if (mismatch != null) {
-            store.switchToLocalDisk(mismatch);
+            store.switchToLocalDisk(SpillCounter.FALLBACK_UNSUPPORTED, mismatch);
         }
         return mismatch == null;
     }
@@ -64,7 +72,8 @@ final class TaskAttempt implements SpillCounter.Sink, LocalFileAllocator {
 
     @Override
     public void incrementCounter(SpillCounter counter, long delta) {
-        reporter.getCounter(SpillCounter.GROUP, counter.name()).increment(delta);
+        reporter.getCounter(SpillCounter.MAPREDUCE_GROUP, counter.getFileSystemName())
+                .increment(delta);
     }
 
     /** A run's name is not unique: a rename frees it, and the attempts of a local job share the directories. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.spongepool.adapter.MavenArtifacts;
+import io.spongepool.adapter.SpillCounter;
 import io.spongepool.client.testing.TestJdks;
 import io.spongepool.node.cluster.LocalCluster;
 import java.io.IOException;
@@ -92,10 +93,10 @@ class HadoopCompatibilityTest {
 
             corpus.verifyOutput(output);
             assertThat(job.readLog()).doesNotContain("Status : FAILED");
-            assertThat(job.getCounter(SpongepoolCounter.FALLBACK_TASKS)).isZero();
-            assertThat(job.getCounter(SpongepoolCounter.SPILLED_BYTES))
+            assertThat(job.getCounter(SpillCounter.FALLBACK_TASKS)).isZero();
+            assertThat(job.getCounter(SpillCounter.SPILLED_BYTES))
                     .isGreaterThan(job.getCounter("Map output materialized bytes") * 3 / 2);
-            assertThat(job.getCounter(SpongepoolCounter.REMOTE_MEMORY_BYTES)).isPositive();
+            assertThat(job.getCounter(SpillCounter.REMOTE_MEMORY_BYTES)).isPositive();
             Fixtures.waitUntilEmpty(cluster);
             verifyService(cluster, yarn);
         }

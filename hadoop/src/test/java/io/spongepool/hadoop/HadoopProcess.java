@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.spongepool.adapter.SpillCounter;
 import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -84,6 +85,12 @@ public final class HadoopProcess implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    public long getCounter(SpillCounter counter) {
+        String[] schemeAndKey = counter.getFileSystemName().split("_", 2);
+        return getCounter(schemeAndKey[0] + ": Number of "
+                + (schemeAndKey[1].equals("BYTES_WRITTEN") ? "bytes written" : "write operations"));
     }
 
     public long getCounter(Object label) {

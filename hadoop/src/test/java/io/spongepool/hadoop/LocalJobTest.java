@@ -1,15 +1,16 @@
 package io.spongepool.hadoop;
 
+import static io.spongepool.adapter.SpillCounter.BLOCKED_MILLIS;
+import static io.spongepool.adapter.SpillCounter.FALLBACK_TASKS;
+import static io.spongepool.adapter.SpillCounter.REMOTE_MEMORY_BYTES;
+import static io.spongepool.adapter.SpillCounter.SPILLED_BYTES;
 import static io.spongepool.hadoop.Fixtures.MAP_PLUGIN;
 import static io.spongepool.hadoop.Fixtures.MIB;
 import static io.spongepool.hadoop.Fixtures.REDUCE_PLUGIN;
-import static io.spongepool.hadoop.SpongepoolCounter.BLOCKED_MILLIS;
-import static io.spongepool.hadoop.SpongepoolCounter.FALLBACK_TASKS;
-import static io.spongepool.hadoop.SpongepoolCounter.REMOTE_MEMORY_BYTES;
-import static io.spongepool.hadoop.SpongepoolCounter.SPILLED_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.adapter.SpillCounter;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
@@ -189,6 +190,15 @@ class LocalJobTest {
         assertThat(job.getCounter(FALLBACK_TASKS)).isZero();
     }
 
+    /** With Hadoop's own eight, 112 counters are exactly the limit of a job. */
+    @Test
+    void addsNothingToCounterLimit() throws Exception {
+        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN, "-D" + WordCountJob.COUNTER_COUNT + "=112");
+
+        assertThat(job.getCounter("counter-111")).isPositive();
+        assertThat(job.getCounter(SPILLED_BYTES)).isPositive();
+    }
+
     @Test
     void fallsBackToLocalDiskWithoutNode() throws Exception {
         socket = directory.resolve("absent.sock");
@@ -196,7 +206,8 @@ class LocalJobTest {
 
         assertThat(job.getCounter(FALLBACK_TASKS))
                 .as("8 maps that spill, and the reducer")
-                .isEqualTo(9);
+                .isEqualTo(9)
+                .isEqualTo(job.getCounter(SpillCounter.FALLBACK_NO_NODE));
         assertThat(job.getCounter(SPILLED_BYTES)).isZero();
         assertThat(job.readLog()).contains("Spongepool is unavailable, so attempt_", "absent.sock");
     }

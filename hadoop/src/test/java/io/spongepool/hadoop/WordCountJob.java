@@ -30,6 +30,8 @@ public final class WordCountJob extends Configured implements Tool {
 
     /** If true, a mapper skips a line after any Throwable, and a reducer ends normally after an exception. */
     static final String IGNORE_EXCEPTIONS = "test.ignore-exceptions";
+    /** The number of counters that each mapper creates. */
+    static final String COUNTER_COUNT = "test.counter-count";
 
     /** Each mapper sets this property in its task's configuration. */
     private static final String MAPPER_STARTED = "test.mapper-started";
@@ -81,6 +83,9 @@ public final class WordCountJob extends Configured implements Tool {
         @Override
         protected void setup(Context context) {
             context.getConfiguration().setBoolean(MAPPER_STARTED, true);
+            for (int index = 0; index < context.getConfiguration().getInt(COUNTER_COUNT, 0); index++) {
+                context.getCounter("application", "counter-" + index).increment(1);
+            }
         }
 
         @Override

@@ -5,6 +5,7 @@ import static io.spongepool.hadoop.Fixtures.REDUCE_PLUGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.spongepool.adapter.SpillCounter;
 import io.spongepool.hadoop.TaskBarrier.Attempt;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
@@ -81,9 +82,9 @@ class YarnJobTest {
 
         assertThat(Files.readAllLines(report.resolve("part-r-00000")))
                 .containsExactly("checksum\t" + Long.toHexString(generator.getCounter("CHECKSUM")));
-        assertThat(sort.getCounter(SpongepoolCounter.SPILLED_BYTES)).isGreaterThan(2 * 100 * rowCount);
-        assertThat(sort.getCounter(SpongepoolCounter.REMOTE_MEMORY_BYTES)).isPositive();
-        assertThat(sort.getCounter(SpongepoolCounter.FALLBACK_TASKS)).isZero();
+        assertThat(sort.getCounter(SpillCounter.SPILLED_BYTES)).isGreaterThan(2 * 100 * rowCount);
+        assertThat(sort.getCounter(SpillCounter.REMOTE_MEMORY_BYTES)).isPositive();
+        assertThat(sort.getCounter(SpillCounter.FALLBACK_TASKS)).isZero();
         assertThat(sort.getCounter("FILE: Number of bytes written"))
                 .as("map output and job output only")
                 .isLessThan(210 * rowCount);
@@ -103,7 +104,7 @@ class YarnJobTest {
             hdfsYarn.runTool(FsShell.class, "-get", "report/part-r-00000", report.toString());
 
             assertThat(report).hasContent("checksum\t" + Long.toHexString(generator.getCounter("CHECKSUM")));
-            assertThat(sort.getCounter(SpongepoolCounter.SPILLED_BYTES)).isGreaterThan(200_000_000);
+            assertThat(sort.getCounter(SpillCounter.SPILLED_BYTES)).isGreaterThan(200_000_000);
         }
     }
 
@@ -121,28 +122,25 @@ class YarnJobTest {
     private void verifyAbortedAttempts(TaskType taskType) throws Exception {
         Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 24_000, 24_000);
         TaskBarrier barrier = new TaskBarrier(directory, taskType);
-        HadoopProcess job = startWordCount(corpus, barrier, 2);
+        HadoopProcess job = startWordCount(corpus, barrier, 2, 8);
 
         Attempt failed = waitForSession(barrier, job, 0);
         barrier.failAttempt(0);
         waitForSessionEnd(failed);
 
-        failLocalDiskAttempt(barrier, job, 1);
-        Attempt crashed = waitForSession(barrier, job, 2);
+        Attempt crashed = waitForSession(barrier, job, 1);
         ProcessHandle.of(crashed.processId()).orElseThrow().destroyForcibly();
         waitForSessionEnd(crashed);
 
-        failLocalDiskAttempt(barrier, job, 3);
-        Attempt killed = waitForSession(barrier, job, 4);
+        Attempt killed = waitForSession(barrier, job, 2);
         yarn.runTool(JobClient.class, "-kill-task", killed.id());
         waitForSessionEnd(killed);
 
-        failLocalDiskAttempt(barrier, job, 5);
-        // Attempt 6 never leaves the barrier, so only speculation can start attempt 7.
-        Attempt straggler = waitForSession(barrier, job, 6);
-        barrier.waitForAttempt(job, 7);
+        // Attempt 3 never leaves the barrier, so only speculation can start attempt 4.
+        Attempt straggler = waitForSession(barrier, job, 3);
+        waitForSession(barrier, job, 4);
         assertThat(hasSession(straggler)).isTrue();
-        barrier.resumeAttempt(7);
+        barrier.resumeAttempt(4);
 
         job.waitForExit(0);
         corpus.verifyOutput(directory.resolve("output"));
@@ -166,7 +164,7 @@ class YarnJobTest {
         assertThat(job.readLog())
                 .contains(
                         (taskType == TaskType.MAP ? "_m" : "_r") + "_000000_0, Status : FAILED", "Cannot read spill ");
-        assertThat(job.getCounter(SpongepoolCounter.FALLBACK_TASKS)).isPositive();
+        assertThat(job.getCounter(SpillCounter.FALLBACK_LAST_ATTEMPT)).isPositive();
     }
 
     @Test
@@ -184,13 +182,13 @@ class YarnJobTest {
 
         corpus.verifyOutput(output);
         assertThat(job.readLog()).contains("uber mode : true");
-        assertThat(job.getCounter(SpongepoolCounter.SPILLED_BYTES)).isGreaterThan(30 * Fixtures.MIB);
+        assertThat(job.getCounter(SpillCounter.SPILLED_BYTES)).isGreaterThan(30 * Fixtures.MIB);
     }
 
     private HadoopProcess runWithErasedLenders(TaskType taskType, int lenderCount) throws Exception {
         Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 32_000, 24_000);
         TaskBarrier barrier = new TaskBarrier(directory, taskType);
-        HadoopProcess job = startWordCount(corpus, barrier, 1);
+        HadoopProcess job = startWordCount(corpus, barrier, 1, 2);
         barrier.waitForAttempt(job, 0);
 
         assertThat(cluster.getNode(WORKER_COUNT).getMetric("LENT_BYTES")).isPositive();
@@ -203,7 +201,8 @@ class YarnJobTest {
         return job;
     }
 
-    private HadoopProcess startWordCount(Corpus corpus, TaskBarrier barrier, int reducerCount) throws IOException {
+    private HadoopProcess startWordCount(Corpus corpus, TaskBarrier barrier, int reducerCount, int maxAttemptCount)
+            throws IOException {
         return yarn.startProcess(
                 WordCountJob.class,
                 List.of(
@@ -211,8 +210,8 @@ class YarnJobTest {
                         MAP_PLUGIN,
                         barrier.getJobOption(),
                         "-Dmapreduce.job.reduces=" + reducerCount,
-                        "-Dmapreduce.map.maxattempts=8",
-                        "-Dmapreduce.reduce.maxattempts=8",
+                        "-Dmapreduce.map.maxattempts=" + maxAttemptCount,
+                        "-Dmapreduce.reduce.maxattempts=" + maxAttemptCount,
                         "-Dmapreduce.job.maxtaskfailures.per.tracker=8",
                         "-Dmapreduce.job.speculative.retry-after-speculate=200",
                         "-Dmapreduce.job.speculative.retry-after-no-speculate=200",
@@ -224,13 +223,6 @@ class YarnJobTest {
         Attempt attempt = barrier.waitForAttempt(job, attemptIndex);
         assertThat(hasSession(attempt)).as(attempt.id()).isTrue();
         return attempt;
-    }
-
-    private static void failLocalDiskAttempt(TaskBarrier barrier, HadoopProcess job, int attemptIndex)
-            throws Exception {
-        Attempt attempt = barrier.waitForAttempt(job, attemptIndex);
-        assertThat(hasSession(attempt)).as(attempt.id()).isFalse();
-        barrier.failAttempt(attemptIndex);
     }
 
     private static void waitForSessionEnd(Attempt attempt) {

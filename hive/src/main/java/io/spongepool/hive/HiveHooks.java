@@ -1,5 +1,6 @@
 package io.spongepool.hive;
 
+import io.spongepool.adapter.RetryPolicy;
 import io.spongepool.adapter.SpillCounter;
 import io.spongepool.tez.Attempt;
 import io.spongepool.tez.RedirectingFileSystem;
@@ -25,7 +26,12 @@ public final class HiveHooks {
     public static MapredContext beginMapReduceAttempt(MapredContext context) {
         TaskAttemptID id = TaskAttemptID.forName(context.getJobConf().get(MRJobConfig.TASK_ATTEMPT_ID));
         if (id != null) {
-            Attempt.begin(id + " row containers", id.getId(), failure -> {});
+            int maxFailureCount = context.getJobConf()
+                    .getInt(RetryPolicy.getMapReduceProperty(context.isMap()), RetryPolicy.DEFAULT_MAX_FAILURE_COUNT);
+            Attempt.begin(
+                    id + " row containers",
+                    RetryPolicy.isLastMapReduceAttempt(id.getId(), maxFailureCount),
+                    failure -> {});
         }
         return context;
     }
@@ -91,7 +97,7 @@ public final class HiveHooks {
 
     private static void incrementCounter(@Nullable Reporter reporter, SpillCounter counter, long delta) {
         if (reporter != null) {
-            reporter.incrCounter(SpillCounter.GROUP, counter.name(), delta);
+            reporter.incrCounter(SpillCounter.MAPREDUCE_GROUP, counter.getFileSystemName(), delta);
         }
     }
 }

@@ -140,6 +140,8 @@ class HiveTest extends AbstractYarnTest {
                         "CREATE TEMPORARY FUNCTION sample_rows AS '" + IgnoringTableFunction.class.getName() + "'",
                         "sample: SELECT payload FROM sample_rows(ON (SELECT id, payload FROM facts) payloads PARTITION BY length(payload) ORDER BY id)"),
                 engineOption,
+                "-Dtez.am.task.max.failed.attempts=2",
+                "-Dmapreduce.reduce.maxattempts=2",
                 "-D" + IgnoringTableFunction.DIRECTORY_PROPERTY + "=" + directory);
         loseDataAtBarrier(client);
         client.waitUntil(() -> JobBarrier.isReached(retryDirectory));

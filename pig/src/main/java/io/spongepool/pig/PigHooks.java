@@ -1,5 +1,6 @@
 package io.spongepool.pig;
 
+import io.spongepool.adapter.RetryPolicy;
 import io.spongepool.adapter.SpillCounter;
 import io.spongepool.adapter.SpillStore;
 import io.spongepool.agent.ReadFailureType;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.apache.hadoop.mapreduce.Counter;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.TaskType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class PigHooks {
     private static @Nullable SpillStore currentStore;
     private static @Nullable String socket;
     private static int attemptNumber;
+    private static boolean isLastAttempt;
 
     private PigHooks() {}
 
@@ -65,6 +68,10 @@ public final class PigHooks {
             currentStore = null;
             attemptNumber = context.getTaskAttemptID().getId();
         }
+        String property =
+                RetryPolicy.getMapReduceProperty(context.getTaskAttemptID().getTaskType() == TaskType.MAP);
+        isLastAttempt = RetryPolicy.isLastMapReduceAttempt(
+                attemptNumber, context.getConfiguration().getInt(property, RetryPolicy.DEFAULT_MAX_FAILURE_COUNT));
     }
 
     /** Fails the attempt before it commits if spilled data was lost since its start, which a UDF may have ignored. */
@@ -83,9 +90,9 @@ public final class PigHooks {
     }
 
     private static void incrementCounter(TaskAttemptContext context, SpillCounter name, long delta) {
-        Counter counter = context.getCounter(SpillCounter.GROUP, name.name());
+        Counter counter = context.getCounter(SpillCounter.MAPREDUCE_GROUP, name.getFileSystemName());
         // The Hadoop plugins may already have counted this task's fallback.
-        if (counter != null && (name != SpillCounter.FALLBACK_TASKS || counter.getValue() == 0)) {
+        if (counter != null && (!name.name().startsWith("FALLBACK_") || counter.getValue() == 0)) {
             counter.increment(delta);
         }
     }
@@ -95,7 +102,7 @@ public final class PigHooks {
             String processName =
                     "process " + new File("/proc/self").getCanonicalFile().getName();
             SpillStore store = new SpillStore(
-                    socket, "Pig " + System.getenv().getOrDefault("CONTAINER_ID", processName), attemptNumber);
+                    socket, "Pig " + System.getenv().getOrDefault("CONTAINER_ID", processName), isLastAttempt);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> closeStore(store), "spongepool-close"));
             STORES.add(store);
             currentStore = store;

@@ -54,9 +54,9 @@ class PigOnYarnTest {
             pig.waitUntil(() -> !owner.getStatusJson().contains(attemptId)
                     && !owner.getStatusJson().contains(bagSessionName));
 
-            // Attempt 1 spills to local disk, and attempt 2 to Spongepool again.
+            // Attempts 1 and 2 spill to Spongepool too, and attempt 3, the last, to local disk.
             pig.waitUntil(() -> JobBarrier.isReached(directory));
-            assertThat(owner.getMetric("SESSIONS")).isZero();
+            assertThat(findSessionName(owner, "Pig container_\\w+")).isNotEqualTo(bagSessionName);
             JobBarrier.clearReached(directory);
             yarn.runTool(JobClient.class, "-kill-task", attemptId.replaceFirst("0$", "1"));
 

@@ -208,6 +208,19 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
     }
 
     @Test
+    void givesLastAttemptOfBarrierStageLocalDisk() throws IOException {
+        List<String> settings = List.of("master=local[2]", "stage.maxConsecutiveAttempts=3");
+        try (JobProcess job = startJob("barrier-stage", getAgentOptions(), settings)) {
+            assertThat(job.waitForResults()).containsExactly(Integer.toString(SparkJobs.BARRIER_JOB_ROWS));
+            assertThat(job.findLogLines("files to Spongepool")).hasSize(2);
+            assertThat(job.findLogLines("because its failure could fail the job"))
+                    .singleElement()
+                    .asString()
+                    .containsPattern("stage \\d+\\.2 ");
+        }
+    }
+
+    @Test
     @Tag("long")
     @Override
     protected void usesLocalDiskOnMismatchingEngine() throws IOException {
@@ -225,7 +238,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
 
     @Override
     protected JobProcess startBarrierJob(List<String> jvmOptions) throws IOException {
-        return startJob("barrier", jvmOptions, List.of());
+        return startJob("barrier", jvmOptions, List.of("task.maxFailures=2"));
     }
 
     @Override
@@ -241,7 +254,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
     @Override
     protected void assertOutcomeOfFailedAttempt(JobProcess job) throws IOException {
         assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
-        assertThat(job.findLogLines("because attempt 1 is a retry")).hasSize(1);
+        assertThat(job.findLogLines("because its failure could fail the job")).hasSize(1);
         assertThat(job.findLogLines("Lost task 0.0")).anyMatch(line -> line.contains("Spongepool could not read"));
     }
 

@@ -114,7 +114,7 @@ class Spark4Test extends AbstractSparkTest {
     void copiesSingleSpillToMapOutput() throws IOException {
         Path mapOutput = createJobDirectory().resolve("map-output");
         byte[] payload = Payloads.generatePayload(1);
-        try (SpillStore store = new SpillStore(getOwner().getSocket().toString(), "map task", 0)) {
+        try (SpillStore store = new SpillStore(getOwner().getSocket().toString(), "map task", false)) {
             File spill = RedirectedFile.tryCreate(
                             store, mapOutput.resolveSibling("spill").toFile(), ReadFailureType.IO_EXCEPTION)
                     .orElseThrow();

@@ -6,6 +6,7 @@ import static org.apache.spark.sql.functions.col;
 import io.spongepool.agent.JobBarrier;
 import io.spongepool.agent.Payloads;
 import java.io.IOException;
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -26,10 +27,27 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
 import scala.Tuple2;
+import scala.reflect.ClassTag$;
+import scala.runtime.AbstractFunction1;
 
 /** The driver of the tests and the benchmark. It runs on Spark 3.3 to 4 and on Java 8. */
 public final class SparkJobs {
     static final int BARRIER_JOB_ROWS = 100_000;
+
+    /** Fails the first two attempts of its stage, after the sort. */
+    private static final class EarlyStageFailure
+            extends AbstractFunction1<scala.collection.Iterator<Row>, scala.collection.Iterator<Row>>
+            implements Serializable {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public scala.collection.Iterator<Row> apply(scala.collection.Iterator<Row> rows) {
+            if (rows.hasNext() && TaskContext.get().stageAttemptNumber() < 2) {
+                throw new IllegalStateException("Injected failure of a barrier task");
+            }
+            return rows;
+        }
+    }
 
     private SparkJobs() {}
 
@@ -69,6 +87,12 @@ public final class SparkJobs {
                 return runChainedOperators(spark).toString();
             case "barrier":
                 return runSingleTaskSort(spark, attemptNumber -> JobBarrier.awaitRelease(arguments[1]));
+            case "barrier-stage":
+                return Long.toString(sortPayloads(spark, BARRIER_JOB_ROWS)
+                        .rdd()
+                        .barrier()
+                        .mapPartitions(new EarlyStageFailure(), false, ClassTag$.MODULE$.apply(Row.class))
+                        .count());
             case "attempts":
                 return awaitRelease(arguments[1], runSingleTaskSort(spark, SparkJobs::failOrStallEarlyAttempt));
             case "sort":

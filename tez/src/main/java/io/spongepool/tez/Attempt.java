@@ -20,8 +20,8 @@ public final class Attempt {
     }
 
     /** Starts an attempt that runs in the calling thread, without contacting the node. */
-    public static Attempt begin(String id, int attemptNumber, Consumer<IOException> writeFailureListener) {
-        Attempt attempt = new Attempt(new SpillStore(socket, id, attemptNumber), writeFailureListener);
+    public static Attempt begin(String id, boolean isLastAttempt, Consumer<IOException> writeFailureListener) {
+        Attempt attempt = new Attempt(new SpillStore(socket, id, isLastAttempt), writeFailureListener);
         CURRENT.set(attempt);
         return attempt;
     }

@@ -1,8 +1,10 @@
 package io.spongepool.tez;
 
+import io.spongepool.adapter.RetryPolicy;
 import io.spongepool.adapter.SpillCounter;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +14,7 @@ import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.tez.common.counters.TezCounters;
 import org.apache.tez.dag.records.TezTaskAttemptID;
 import org.apache.tez.runtime.LogicalIOProcessorRuntimeTask;
+import org.apache.tez.runtime.RuntimeTask;
 import org.apache.tez.runtime.api.ProcessorContext;
 import org.apache.tez.runtime.api.TaskFailureType;
 import org.apache.tez.runtime.api.impl.TezUmbilical;
@@ -26,7 +29,11 @@ public final class TezHooks {
     public static void initializeTask(LogicalIOProcessorRuntimeTask task) throws Exception {
         TezTaskAttemptID id = task.getTaskAttemptID();
         RUNNING_ATTEMPTS.put(
-                id.toString(), Attempt.begin(id.toString(), id.getId(), failure -> failTask(task, failure)));
+                id.toString(),
+                Attempt.begin(
+                        id.toString(),
+                        RetryPolicy.isLastAttempt(id.getId(), readMaxFailureCount(task)),
+                        failure -> failTask(task, failure)));
         task.initialize();
     }
 
@@ -55,9 +62,10 @@ public final class TezHooks {
         } finally {
             Attempt attempt = RUNNING_ATTEMPTS.remove(task.getTaskAttemptID().toString());
             if (attempt != null) {
-                TezCounters counters = task.addAndGetTezCounter(SpillCounter.GROUP);
-                attempt.end((counter, delta) ->
-                        counters.findCounter(SpillCounter.GROUP, counter.name()).increment(delta));
+                TezCounters counters = task.addAndGetTezCounter("Spongepool");
+                attempt.end(
+                        (counter, delta) -> counters.findCounter(SpillCounter.TEZ_GROUP, counter.getFileSystemName())
+                                .increment(delta));
             }
         }
     }
@@ -83,6 +91,19 @@ public final class TezHooks {
         return configuration.getBoolean("tez.runtime.optimize.shared.fetch", false)
                 ? FileSystem.getLocal(configuration)
                 : getInputFileSystem(configuration);
+    }
+
+    /** The task has no accessor for its configuration before it is initialized. */
+    private static int readMaxFailureCount(RuntimeTask task) {
+        try {
+            Field field = RuntimeTask.class.getDeclaredField("tezConf");
+            field.setAccessible(true);
+            return ((Configuration) field.get(task))
+                    .getInt("tez.am.task.max.failed.attempts", RetryPolicy.DEFAULT_MAX_FAILURE_COUNT);
+        } catch (ReflectiveOperationException e) {
+            // Every retry then uses local disk, which is safe for any limit.
+            return 2;
+        }
     }
 
     /** Without the final merge, which pipelined shuffle excludes, other tasks fetch an output's spills. */

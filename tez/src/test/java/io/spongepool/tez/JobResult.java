@@ -2,6 +2,7 @@ package io.spongepool.tez;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.spongepool.adapter.SpillCounter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -56,7 +57,14 @@ public record JobResult(String digest, Map<String, Long> counters) {
                     .skip(3)
                     .map(field -> field.split("=", 2))
                     .collect(Collectors.toMap(pair -> pair[0], pair -> Long.parseLong(pair[1])));
-            results.put(fields[1], new JobResult(fields[2], new TreeMap<>(counters)));
+            Map<String, Long> namedCounters = new TreeMap<>(counters);
+            for (SpillCounter counter : SpillCounter.values()) {
+                Long value = namedCounters.remove(counter.getFileSystemName());
+                if (value != null) {
+                    namedCounters.put(counter.name(), value);
+                }
+            }
+            results.put(fields[1], new JobResult(fields[2], namedCounters));
         }
         return results;
     }

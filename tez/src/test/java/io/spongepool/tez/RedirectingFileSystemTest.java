@@ -42,7 +42,7 @@ class RedirectingFileSystemTest {
                 .diskBytes(64 << 20)
                 .start();
         Attempt.setSocket(pool.getNode(0).getSocket().toString());
-        attempt = Attempt.begin("test", 0, failure -> {});
+        attempt = Attempt.begin("test", false, failure -> {});
         fileSystem = new SingleReaderFileSystem(file -> file.getName().startsWith("spill") ? attempt : null);
         fileSystem.initialize(fileSystem.getUri(), new Configuration());
         spill = new Path(Files.createFile(directory.toPath().resolve("spill")).toString());

@@ -182,8 +182,10 @@ class TezTest extends AbstractYarnTest {
 
     private void verifyRetryAfterIgnoredFailure(int summationCount) throws Exception {
         startClusters(configurePool(), 3);
-        HadoopProcess client =
-                startWithAgent("job " + IgnoredFailureJob.class.getName() + " " + input + " OUTPUT " + summationCount);
+        HadoopProcess client = startSession(
+                "output",
+                List.of(TezCluster.getAgentOption(), "-Dtez.am.task.max.failed.attempts=2"),
+                List.of("job " + IgnoredFailureJob.class.getName() + " " + input + " OUTPUT " + summationCount));
         loseDataAtBarrier(client);
 
         JobResult result = waitForWordCount(client);

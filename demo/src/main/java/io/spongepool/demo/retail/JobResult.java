@@ -1,5 +1,6 @@
 package io.spongepool.demo.retail;
 
+import io.spongepool.adapter.SpillCounter;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -22,6 +23,10 @@ public final class JobResult {
 
     public long getCounter(Enum<?> counter) {
         return Long.parseLong(values.getProperty(counter.name(), "0"));
+    }
+
+    public long getCounter(SpillCounter counter) {
+        return Long.parseLong(values.getProperty(counter.getFileSystemName(), "0"));
     }
 
     /** Returns the time from submission to completion. */

@@ -1,0 +1,35 @@
+package io.spongepool.adapter;
+
+/**
+ * Gives a task one attempt on local disk before its job fails. An attempt cannot learn whether its predecessors failed
+ * or were killed, so it uses the pool unless enough of them may have failed to make it the last.
+ */
+public final class RetryPolicy {
+    /** The default of MapReduce, Tez and Spark. */
+    public static final int DEFAULT_MAX_FAILURE_COUNT = 4;
+
+    /** Each restart of a MapReduce application master adds this to the attempt numbers, and resets the failures. */
+    private static final int MAPREDUCE_ATTEMPTS_PER_MASTER = 1000;
+
+    private RetryPolicy() {}
+
+    /**
+     * Returns whether the attempt must spill to local disk. A task that has no retries always uses the pool.
+     *
+     * @param attemptNumber 0 for a task's first attempt
+     * @param maxFailureCount the number of failed attempts that fails the job
+     */
+    public static boolean isLastAttempt(int attemptNumber, int maxFailureCount) {
+        return maxFailureCount > 1 && attemptNumber >= maxFailureCount - 1;
+    }
+
+    /** As {@link #isLastAttempt}, for the number in a MapReduce attempt's id. */
+    public static boolean isLastMapReduceAttempt(int attemptNumber, int maxFailureCount) {
+        return isLastAttempt(attemptNumber % MAPREDUCE_ATTEMPTS_PER_MASTER, maxFailureCount);
+    }
+
+    /** Returns the MapReduce property that holds {@code maxFailureCount}. */
+    public static String getMapReduceProperty(boolean isMap) {
+        return isMap ? "mapreduce.map.maxattempts" : "mapreduce.reduce.maxattempts";
+    }
+}
