@@ -1,6 +1,7 @@
 package io.spongepool.report;
 
 import io.spongepool.node.admin.DisplayText;
+import io.spongepool.node.config.Units;
 import io.spongepool.report.log.JobLog;
 import io.spongepool.report.log.LogFinder;
 import io.spongepool.report.log.LogReader;
@@ -9,6 +10,7 @@ import io.spongepool.report.output.HtmlFormat;
 import io.spongepool.report.output.JsonFormat;
 import io.spongepool.report.output.TextFormat;
 import io.spongepool.report.scenario.ScenarioBuilder;
+import io.spongepool.report.summary.GainModel;
 import io.spongepool.report.summary.Report;
 import io.spongepool.report.summary.ReportBuilder;
 import io.spongepool.report.summary.Timeline;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,7 +38,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code spongepool report} command. */
 @Command(
         name = "spongepool report",
-        description = "Summarizes the spills in MapReduce job history files and Spark event logs. It needs no cluster.",
+        description =
+                "Summarizes the spills in the logs of MapReduce, Tez and Spark, and estimates the time that Spongepool saves. It needs no cluster.",
         sortOptions = false)
 public final class ReportMain implements Callable<Integer> {
     /** The task rows in JSON and HTML, unless {@code --top} is larger. */
@@ -80,6 +84,30 @@ public final class ReportMain implements Callable<Integer> {
             description = "Count only jobs that started before this time.")
     Instant until = Instant.MAX;
 
+    @Option(
+            names = "--disk-rate",
+            paramLabel = "RATE",
+            defaultValue = "150 MiB/s",
+            converter = RateConverter.class,
+            description = "What a worker's disks give one task (default: ${DEFAULT-VALUE}).")
+    long diskRate;
+
+    @Option(
+            names = "--link-rate",
+            paramLabel = "RATE",
+            defaultValue = "10 Gbit/s",
+            converter = RateConverter.class,
+            description = "A worker's network link (default: ${DEFAULT-VALUE}).")
+    long linkRate;
+
+    @Option(
+            names = "--page-cache",
+            paramLabel = "SIZE",
+            defaultValue = "1600 MiB",
+            converter = SizeConverter.class,
+            description = "How much of a task's spill never waits for a disk (default: ${DEFAULT-VALUE}).")
+    long cacheBytes;
+
     @Option(names = "--top", paramLabel = "N", description = "Rows in each table (default: ${DEFAULT-VALUE}).")
     int rowLimit = 10;
 
@@ -105,6 +133,20 @@ public final class ReportMain implements Callable<Integer> {
                 throw new CommandLine.TypeConversionException(
                         "'" + text + "' is not a time such as 2026-03-14, '2026-03-14 20:00' or 2026-03-14T20:00Z");
             }
+        }
+    }
+
+    static final class RateConverter implements CommandLine.ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return convertUnits(text, Units::parseRate);
+        }
+    }
+
+    static final class SizeConverter implements CommandLine.ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return convertUnits(text, Units::parseSize);
         }
     }
 
@@ -143,7 +185,9 @@ public final class ReportMain implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         checkArguments();
         ReportBuilder builder = new ReportBuilder(
-                Math.max(TASK_LIMIT, rowLimit), start -> !start.isBefore(since) && start.isBefore(until));
+                Math.max(TASK_LIMIT, rowLimit),
+                new GainModel(diskRate, linkRate, cacheBytes),
+                start -> !start.isBefore(since) && start.isBefore(until));
         List<JobLog> logs = LogFinder.findLogs(roots, builder::addWarning);
         ParallelReader reader = new ParallelReader(threadCount, errorOutput);
         reader.readLogs(logs, "logs", builder::readLog);
@@ -175,17 +219,27 @@ public final class ReportMain implements Callable<Integer> {
         if (timeline == null) {
             throw new IllegalArgumentException("cannot write --scenario, because no task spilled");
         }
-        ScenarioBuilder scenario = new ScenarioBuilder(timeline.worstHour(), scenarioTaskLimit);
-        Map<JobLog, String> jobIds = builder.findJobIds(timeline.worstHour());
+        ScenarioBuilder scenario = new ScenarioBuilder(timeline.worstHour(), scenarioTaskLimit, report.gainModel());
+        Map<JobLog, Map<String, String>> jobIds = builder.findJobIds(timeline.worstHour());
         reader.readLogs(jobIds.keySet(), "logs of the worst hour", log -> {
-            String jobId = Objects.requireNonNull(jobIds.get(log));
-            LogReader.readLog(log, task -> scenario.addTask(jobId, task));
+            Map<String, String> idsByKey = Objects.requireNonNull(jobIds.get(log));
+            LogReader.readLog(log, (key, task) -> {
+                String jobId = idsByKey.get(key);
+                if (jobId != null) {
+                    scenario.addTask(jobId, task);
+                }
+            });
         });
+        if (!scenario.hasMeasurableSpill()) {
+            printMessage("no spill of the worst hour exceeds --page-cache, so the scenario has no speedup to measure");
+        }
         return scenario.formatScenario();
     }
 
     private void checkArguments() {
         checkPositive("--top", rowLimit);
+        checkPositive("--disk-rate", diskRate);
+        checkPositive("--link-rate", linkRate);
         checkPositive("--threads", threadCount);
         checkPositive("--scenario-tasks", scenarioTaskLimit);
         for (Path root : roots) {
@@ -200,7 +254,15 @@ public final class ReportMain implements Callable<Integer> {
         checkOutputFile("--scenario", scenarioFile);
     }
 
-    private static void checkPositive(String option, int value) {
+    private static long convertUnits(String text, ToLongFunction<String> parser) {
+        try {
+            return parser.applyAsLong(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException("'" + text + "': " + e.getMessage());
+        }
+    }
+
+    private static void checkPositive(String option, long value) {
         if (value < 1) {
             throw new IllegalArgumentException(option + " must be at least 1, but is " + value);
         }

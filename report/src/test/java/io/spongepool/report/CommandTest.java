@@ -36,9 +36,9 @@ class CommandTest {
 
         assertThat(run.output().replaceAll(" +", " "))
                 .contains("Spilled: ~370.7 MiB, by 3 of 3 jobs and 14 of 21 task attempts")
-                .contains("plain-stock root finished 22.5 s ~135.2 MiB 6 of 7 ~69.1 MiB 6.2x 1.5x")
-                .contains("plain-spongepool root finished 14.8 s 135 MiB 6 of 7 69 MiB 6.2x 1.6x")
-                .contains("spark3-plain root finished 15.9 s 100.5 MiB 2 of 7 50.3 MiB 10.2x")
+                .contains("plain-stock root finished 22.5 s ~135.2 MiB ~0.0 s 6 of 7 ~69.1 MiB 6.2x 1.5x")
+                .contains("plain-spongepool root finished 14.8 s 135 MiB ~0.0 s 6 of 7 69 MiB 6.2x 1.6x")
+                .contains("spark3-plain root finished 15.9 s 100.5 MiB ~0.0 s 2 of 7 50.3 MiB 10.2x")
                 .contains("plain-spongepool 78.4 MiB 56.5 MiB 0 B 0 B 1.0 s 0")
                 .contains("~ marks an estimate");
     }

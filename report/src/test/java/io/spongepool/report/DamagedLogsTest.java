@@ -145,7 +145,7 @@ class DamagedLogsTest {
                 .containsExactly(
                         "spongepool report: " + link + " cannot be read (no such file or directory); skipped",
                         "spongepool report: " + directory.resolve("notes.txt")
-                                + " is neither a MapReduce job history file nor a Spark event log, or lacks its codec's extension; skipped");
+                                + " is not a log of MapReduce, Tez or Spark; skipped");
     }
 
     @Test

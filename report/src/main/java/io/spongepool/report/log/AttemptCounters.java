@@ -1,14 +1,11 @@
 package io.spongepool.report.log;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.apache.avro.generic.GenericRecord;
-import org.jspecify.annotations.Nullable;
 
-/** The counters of a MapReduce task attempt. Hadoop has none for spilled bytes, so this class estimates them. */
+/** The counters of a MapReduce or Tez task attempt. They have none for spilled bytes, so this class estimates them. */
 final class AttemptCounters {
-    static final AttemptCounters EMPTY = new AttemptCounters(null);
+    private static final String POOL_SCHEME_PREFIX = "SPONGEPOOL-";
 
     /** Every task writes and reads some local files, such as its job.xml, so a smaller estimate counts as zero. */
     private static final long MIN_ESTIMATE_BYTES = 1 << 20;
@@ -16,27 +13,49 @@ final class AttemptCounters {
     private final Map<String, Long> hadoopValues = new HashMap<>();
     private final Map<String, Long> poolValues = new HashMap<>();
 
-    AttemptCounters(@Nullable GenericRecord counters) {
-        if (counters == null) {
-            return;
-        }
-        for (GenericRecord group : getRecords(counters, "groups")) {
-            switch (group.get("name").toString()) {
-                case "org.apache.hadoop.mapreduce.TaskCounter", "org.apache.hadoop.mapreduce.FileSystemCounter" ->
-                    copyValues(group, hadoopValues);
-                case "Spongepool" -> copyValues(group, poolValues);
-                default -> {}
+    void addCounter(String group, String name, long value) {
+        if (group.equals("Spongepool")) {
+            // Earlier releases had a group of their own.
+            poolValues.put(name, value);
+        } else if (group.startsWith("org.apache.")
+                && (group.endsWith(".TaskCounter") || group.endsWith(".FileSystemCounter"))) {
+            if (name.startsWith(POOL_SCHEME_PREFIX)) {
+                poolValues.put(
+                        name.substring(POOL_SCHEME_PREFIX.length())
+                                .replaceFirst("_.*", "")
+                                .replace('-', '_'),
+                        value);
+            } else {
+                hadoopValues.put(name, value);
             }
         }
     }
 
-    long getInputBytes(boolean isMap) {
+    long getMapReduceInputBytes(boolean isMap) {
         return getValue(isMap ? "MAP_OUTPUT_BYTES" : "REDUCE_SHUFFLE_BYTES");
     }
 
     /** {@code previous} is the previous attempt in the same JVM, whose file system counters this attempt's include. */
-    Spill computeSpill(boolean isMap, boolean succeeded, AttemptCounters previous) {
-        long localBytes = estimateLocalBytes(isMap, succeeded, previous);
+    Spill computeMapReduceSpill(boolean isMap, boolean succeeded, AttemptCounters previous) {
+        return createSpill(estimateLocalBytes(isMap, succeeded, previous));
+    }
+
+    long getTezInputBytes() {
+        return getValue("SHUFFLE_BYTES") > 0 ? getValue("SHUFFLE_BYTES") : getValue("OUTPUT_BYTES");
+    }
+
+    /** Tez's counter of additional spills omits fetched inputs and most merges. */
+    Spill computeTezSpill(boolean succeeded) {
+        boolean spilled = getValue("ADDITIONAL_SPILLS_BYTES_WRITTEN") + getValue("SHUFFLE_BYTES_TO_DISK") > 0;
+        long writtenBytes = getValue("FILE_BYTES_WRITTEN") - getValue("OUTPUT_BYTES_PHYSICAL");
+        // Hive's row containers have no counter, but a task that reads no split reads only its own spills.
+        return createSpill(
+                spilled || getValue("SHUFFLE_BYTES") > 0 || getValue("INPUT_SPLIT_LENGTH_BYTES") == 0
+                        ? limitToReadBytes(writtenBytes, getValue("FILE_BYTES_READ"), succeeded)
+                        : 0);
+    }
+
+    private Spill createSpill(long localBytes) {
         PoolCounters pool = PoolCounters.fromValues(poolValues);
         return new Spill(localBytes + (pool == null ? 0 : pool.spilledBytes()), localBytes, pool);
     }
@@ -56,6 +75,10 @@ final class AttemptCounters {
         if (spilledRecords <= 0 && (isMap || succeeded)) {
             return 0;
         }
+        return limitToReadBytes(writtenBytes, readBytes, succeeded);
+    }
+
+    private long limitToReadBytes(long writtenBytes, long readBytes, boolean succeeded) {
         // A successful attempt has read each spill once. The minimum excludes job input and output on file:// paths.
         // Reads of a spill that fell back from Spongepool to a local file are not counted.
         boolean readsCounted = succeeded && !poolValues.containsKey("FALLBACK_TASKS");
@@ -67,16 +90,5 @@ final class AttemptCounters {
         long value = hadoopValues.getOrDefault(name, 0L);
         Task.checkCounter(name, value);
         return value;
-    }
-
-    private static void copyValues(GenericRecord group, Map<String, Long> values) {
-        for (GenericRecord counter : getRecords(group, "counts")) {
-            values.put(counter.get("name").toString(), (Long) counter.get("value"));
-        }
-    }
-
-    @SuppressWarnings("unchecked")
-    private static List<GenericRecord> getRecords(GenericRecord parent, String field) {
-        return (List<GenericRecord>) parent.get(field);
     }
 }

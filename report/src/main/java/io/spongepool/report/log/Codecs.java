@@ -8,14 +8,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.HexFormat;
 import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4BlockInputStream;
 import org.xerial.snappy.Snappy;
 import org.xerial.snappy.SnappyInputStream;
 
-/** Decompresses a file by the extensions of its name, as Spark does. */
+/** Decompresses a file by its first bytes. Its name proves nothing, since that of a MapReduce log contains the job's name. */
 final class Codecs {
+    private static final int MAGIC_BYTES = 4;
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** Limits the allocation for a corrupt block length. Spark's blocks have 32 KiB by default. */
@@ -23,13 +24,14 @@ final class Codecs {
 
     private Codecs() {}
 
-    /** Applies the extensions from right to left, so that {@code app.lz4.inprogress.gz} is readable too. */
+    /** Also reads a log in one of Spark's codecs that has then been compressed with gzip. */
     static InputStream openFile(Path file) throws IOException {
         InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES);
         try {
-            List<String> parts = List.of(file.getFileName().toString().split("\\.", -1));
-            for (int index = parts.size() - 1; index > 0; index--) {
-                input = wrapStream(input, parts.get(index));
+            input = wrapStream(input);
+            if (input instanceof GZIPInputStream) {
+                input = new BufferedInputStream(input, BUFFER_BYTES);
+                input = wrapStream(input);
             }
             return input;
         } catch (LinkageError e) {
@@ -44,18 +46,26 @@ final class Codecs {
         }
     }
 
-    private static InputStream wrapStream(InputStream input, String extension) throws IOException {
-        return switch (extension) {
-            case "gz", "gzip" -> new GZIPInputStream(input, BUFFER_BYTES);
-            case "lz4" ->
+    /** Returns {@code input} itself if it is not compressed. */
+    private static InputStream wrapStream(InputStream input) throws IOException {
+        input.mark(MAGIC_BYTES);
+        String magic = HexFormat.of().formatHex(input.readNBytes(MAGIC_BYTES));
+        input.reset();
+        if (magic.startsWith("1f8b")) {
+            return new GZIPInputStream(input, BUFFER_BYTES);
+        }
+        if (magic.startsWith("5a56")) {
+            return new LZFInputStream(input);
+        }
+        return switch (magic) {
+            case "4c5a3442" ->
                 LZ4BlockInputStream.newBuilder().withStopOnEmptyBlock(false).build(input);
-            case "lzf" -> new LZFInputStream(input);
-            case "snappy" -> {
+            case "82534e41" -> {
                 // Loads the native library, which the stream would otherwise do at its first read.
                 Snappy.getNativeLibraryVersion();
                 yield new SnappyInputStream(input, MAX_SNAPPY_BLOCK_BYTES);
             }
-            case "zstd", "zst" -> new ZstdInputStreamNoFinalizer(input, RecyclingBufferPool.INSTANCE);
+            case "28b52ffd" -> new ZstdInputStreamNoFinalizer(input, RecyclingBufferPool.INSTANCE);
             default -> input;
         };
     }

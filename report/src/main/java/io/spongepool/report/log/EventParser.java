@@ -1,25 +1,38 @@
 package io.spongepool.report.log;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.EOFException;
 import java.io.IOException;
-import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 
-/** Turns the events of one log into a job and its tasks. Subclasses implement the engines' formats. */
+/** Turns the events of one log into jobs and their tasks. Subclasses implement the engines' formats. */
 abstract class EventParser {
-    private final Consumer<Task> taskConsumer;
-    private @Nullable Job startedJob;
-    private Job.Status status = Job.Status.INCOMPLETE;
-    private long endMillis;
+    static {
+        // One event can have hundreds of MiB, and a query plan nests two levels for each operator. Avro's parser has
+        // only these defaults.
+        StreamReadConstraints.overrideDefaultStreamReadConstraints(StreamReadConstraints.builder()
+                .maxNestingDepth(100_000)
+                .maxStringLength(Integer.MAX_VALUE)
+                .maxNameLength(Integer.MAX_VALUE)
+                .build());
+    }
+
+    static final ObjectMapper JSON = new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private final BiConsumer<String, Task> taskConsumer;
+    private final Map<String, JobRecorder> recorders = new LinkedHashMap<>();
 
     interface LineParser {
         void parseLine(LineInput input) throws IOException;
     }
 
-    EventParser(Consumer<Task> taskConsumer) {
+    EventParser(BiConsumer<String, Task> taskConsumer) {
         this.taskConsumer = taskConsumer;
     }
 
@@ -31,34 +44,20 @@ abstract class EventParser {
      */
     abstract void parseFile(LineInput input) throws IOException;
 
-    /** Returns null if the job's start event has not been parsed. */
-    final @Nullable Job getJob() {
-        return startedJob == null
-                ? null
-                : new Job(
-                        startedJob.id(),
-                        startedJob.name(),
-                        startedJob.user(),
-                        startedJob.engine(),
-                        status,
-                        startedJob.start(),
-                        Instant.ofEpochMilli(
-                                Math.max(endMillis, startedJob.start().toEpochMilli())));
+    boolean requiresJob() {
+        return true;
     }
 
-    final void recordStart(Job.Engine engine, String id, String name, String user, long millis) {
-        Instant start = Instant.ofEpochMilli(Task.checkTime(millis));
-        startedJob = new Job(id, name, user, engine, status, start, start);
+    /** Returns the jobs whose start event has been parsed, by key. */
+    final Map<String, Job> getJobs() {
+        Map<String, Job> jobs = new LinkedHashMap<>();
+        recorders.forEach((key, recorder) -> jobs.computeIfAbsent(key, unused -> recorder.getJob()));
+        return jobs;
     }
 
-    final void recordTask(Task task) {
-        endMillis = Math.max(endMillis, task.endMillis());
-        taskConsumer.accept(task);
-    }
-
-    final void recordEnd(Job.Status finalStatus, long millis) {
-        endMillis = Math.max(endMillis, Task.checkTime(millis));
-        status = finalStatus;
+    /** {@code key} distinguishes the jobs of one log. */
+    final JobRecorder getRecorder(String key) {
+        return recorders.computeIfAbsent(key, unused -> new JobRecorder(task -> taskConsumer.accept(key, task)));
     }
 
     /** Parses the remaining lines. An invalid line is reported after the others have been parsed. */

@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.apache.avro.Schema;
 import org.apache.avro.SystemLimitException;
 import org.apache.avro.generic.GenericDatumReader;
@@ -21,7 +22,7 @@ import org.apache.avro.io.JsonDecoder;
  * the file's own schema, so it needs no class of the Hadoop version that wrote the file.
  */
 final class JobHistoryParser extends EventParser {
-    private static final int MAX_EVENT_BYTES = 64 << 20;
+    private static final int MAX_BINARY_STRING_BYTES = 64 << 20;
     private static final int MAX_SCHEMA_BYTES = 1 << 20;
 
     /** All files of one Hadoop version have the same schema. */
@@ -29,15 +30,17 @@ final class JobHistoryParser extends EventParser {
 
     static {
         // Avro allocates by the lengths in the file, and would accept a corrupt one of up to 2 GiB.
-        System.setProperty(SystemLimitException.MAX_STRING_LENGTH_PROPERTY, String.valueOf(MAX_EVENT_BYTES));
+        System.setProperty(SystemLimitException.MAX_STRING_LENGTH_PROPERTY, String.valueOf(MAX_BINARY_STRING_BYTES));
         System.setProperty(SystemLimitException.MAX_COLLECTION_LENGTH_PROPERTY, String.valueOf(1 << 20));
     }
 
     private final Map<String, Long> startMillisByRunningAttempt = new HashMap<>();
     private boolean uberJob;
-    private AttemptCounters previousCounters = AttemptCounters.EMPTY;
+    private AttemptCounters previousCounters = new AttemptCounters();
 
-    JobHistoryParser(Consumer<Task> taskConsumer) {
+    private final JobRecorder job = getRecorder("");
+
+    JobHistoryParser(BiConsumer<String, Task> taskConsumer) {
         super(taskConsumer);
     }
 
@@ -75,7 +78,7 @@ final class JobHistoryParser extends EventParser {
     private void parseJsonEvents(LineInput input, GenericDatumReader<GenericRecord> reader) throws IOException {
         JsonDecoder decoder = DecoderFactory.get().jsonDecoder(reader.getSchema(), "");
         parseLines(input, line -> {
-            String text = new String(line.readNBytes(MAX_EVENT_BYTES), UTF_8);
+            String text = new String(line.readAllBytes(), UTF_8);
             if (!text.isBlank()) {
                 handleEvent(reader.read(null, decoder.configure(text)));
             }
@@ -104,16 +107,16 @@ final class JobHistoryParser extends EventParser {
         String type = getText(envelope, "type");
         switch (type) {
             case "JOB_SUBMITTED" ->
-                recordStart(
+                job.recordStart(
                         Job.Engine.MAPREDUCE,
                         getText(event, "jobid"),
                         getText(event, "jobName"),
                         getText(event, "userName"),
                         (Long) event.get("submitTime"));
             case "JOB_INITED" -> uberJob = (Boolean) event.get("uberized");
-            case "JOB_FINISHED" -> recordEnd(Job.Status.FINISHED, (Long) event.get("finishTime"));
-            case "JOB_FAILED", "JOB_ERROR" -> recordEnd(Job.Status.FAILED, (Long) event.get("finishTime"));
-            case "JOB_KILLED" -> recordEnd(Job.Status.KILLED, (Long) event.get("finishTime"));
+            case "JOB_FINISHED" -> job.recordEnd(Job.Status.FINISHED, (Long) event.get("finishTime"));
+            case "JOB_FAILED", "JOB_ERROR" -> job.recordEnd(Job.Status.FAILED, (Long) event.get("finishTime"));
+            case "JOB_KILLED" -> job.recordEnd(Job.Status.KILLED, (Long) event.get("finishTime"));
             case "MAP_ATTEMPT_STARTED", "REDUCE_ATTEMPT_STARTED" ->
                 startMillisByRunningAttempt.put(getText(event, "attemptId"), (Long) event.get("startTime"));
             case "MAP_ATTEMPT_FINISHED", "REDUCE_ATTEMPT_FINISHED" -> handleAttemptEnd(event, true);
@@ -132,9 +135,15 @@ final class JobHistoryParser extends EventParser {
         }
         String taskType = getText(event, "taskType");
         boolean isMap = taskType.equals("MAP");
-        AttemptCounters counters =
-                new AttemptCounters(event.hasField("counters") ? (GenericRecord) event.get("counters") : null);
-        recordTask(new Task(
+        AttemptCounters counters = new AttemptCounters();
+        if (event.hasField("counters") && event.get("counters") instanceof GenericRecord groups) {
+            for (GenericRecord group : getRecords(groups, "groups")) {
+                for (GenericRecord counter : getRecords(group, "counts")) {
+                    counters.addCounter(getText(group, "name"), getText(counter, "name"), (Long) counter.get("value"));
+                }
+            }
+        }
+        job.recordTask(new Task(
                 attemptId,
                 taskType,
                 getText(event, "taskid"),
@@ -142,11 +151,16 @@ final class JobHistoryParser extends EventParser {
                 startMillis,
                 (Long) event.get("finishTime"),
                 succeeded,
-                counters.getInputBytes(isMap),
-                counters.computeSpill(isMap, succeeded, previousCounters)));
+                counters.getMapReduceInputBytes(isMap),
+                counters.computeMapReduceSpill(isMap, succeeded, previousCounters)));
         if (uberJob) {
             previousCounters = counters;
         }
+    }
+
+    @SuppressWarnings("unchecked")
+    private static List<GenericRecord> getRecords(GenericRecord parent, String field) {
+        return (List<GenericRecord>) parent.get(field);
     }
 
     private static String getText(GenericRecord event, String field) {

@@ -32,7 +32,7 @@ final class LineInput extends InputStream {
     /** Returns the first bytes, if no line has been read yet. */
     String peekHead() {
         fillBuffer();
-        return new String(buffer, 0, Math.min(limit, 64), ISO_8859_1);
+        return new String(buffer, 0, Math.min(limit, 128), ISO_8859_1);
     }
 
     /** Skips the rest of the current line, and returns whether another one follows. */
@@ -60,6 +60,10 @@ final class LineInput extends InputStream {
     void disableLineSplitting() {
         splitsLines = false;
         findLineEnd();
+    }
+
+    boolean isAtEnd() {
+        return !fillBuffer();
     }
 
     long getLineNumber() {

@@ -23,11 +23,14 @@ import java.util.regex.Pattern;
 public final class LogFinder extends SimpleFileVisitor<Path> {
     /** Files that the engines and HDFS clients put beside logs. */
     private static final Pattern COMPANION_NAME = Pattern.compile(
-            "appstatus_.*|job_.*(_conf\\.xml|\\.summary)(_tmp)?(\\.gz)?|job\\.(xml|jar|split.*)|COMMIT_[A-Z]+");
+            "_SUCCESS|appstatus_.*|job_.*(_conf\\.xml|\\.summary)(_tmp)?(\\.gz)?|job\\.(xml|jar|split.*)|COMMIT_[A-Z]+");
 
-    /** Spark's suffix, and the names in MapReduce's staging and intermediate directories. */
-    private static final Pattern IN_PROGRESS_NAME =
-            Pattern.compile("\\.inprogress|\\.jhist_tmp|^job_\\d+_\\d+_\\d+\\.jhist");
+    /** Spark's suffix, and the names in MapReduce's staging and intermediate directories. Tez never renames a log. */
+    private static final Pattern IN_PROGRESS_NAME = Pattern.compile(
+            "(\\.inprogress|\\.jhist_tmp)(\\.gz)?$|^job_\\d+_\\d+_\\d+\\.jhist|^history\\.txt|^dag_\\d");
+
+    private static final Pattern LOG_NAME =
+            Pattern.compile("^(application_|app-|local-|spark-|job_|dag_)\\w*\\d|^history\\.txt|\\.jhist");
 
     private static final Pattern ROLLED_NAME = Pattern.compile("events_([1-9]\\d{0,8})_([^.]+).*");
 
@@ -37,19 +40,21 @@ public final class LogFinder extends SimpleFileVisitor<Path> {
         }
     }
 
+    private final Set<Path> roots;
     private final Consumer<Warning> warningConsumer;
     private final Map<Path, JobLog> logsByPath = new TreeMap<>();
 
     /** The key is the directory, resolved with the application's name. */
     private final Map<Path, List<RolledFile>> rolledFiles = new HashMap<>();
 
-    private LogFinder(Consumer<Warning> warningConsumer) {
+    private LogFinder(List<Path> roots, Consumer<Warning> warningConsumer) {
+        this.roots = Set.copyOf(roots);
         this.warningConsumer = warningConsumer;
     }
 
     /** Returns the logs in path order. Directories are searched recursively, without their hidden files. */
     public static List<JobLog> findLogs(List<Path> roots, Consumer<Warning> warningConsumer) throws IOException {
-        LogFinder finder = new LogFinder(warningConsumer);
+        LogFinder finder = new LogFinder(roots, warningConsumer);
         for (Path root : roots) {
             Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, finder);
         }
@@ -70,7 +75,12 @@ public final class LogFinder extends SimpleFileVisitor<Path> {
         } else if (!name.startsWith(".") && !COMPANION_NAME.matcher(name).matches()) {
             logsByPath.put(
                     file,
-                    new JobLog(List.of(file), IN_PROGRESS_NAME.matcher(name).find(), true, attributes.size()));
+                    new JobLog(
+                            List.of(file),
+                            IN_PROGRESS_NAME.matcher(name).find(),
+                            roots.contains(file) || LOG_NAME.matcher(name).find(),
+                            true,
+                            attributes.size()));
         }
         return FileVisitResult.CONTINUE;
     }
@@ -119,6 +129,6 @@ public final class LogFinder extends SimpleFileVisitor<Path> {
         }
         boolean inProgress = Files.exists(key.resolveSibling("appstatus_" + key.getFileName() + ".inprogress"));
         boolean hasAllFiles = paths.size() == nextIndex - 1 && files.stream().noneMatch(RolledFile::isCompacted);
-        logsByPath.put(key, new JobLog(paths, inProgress, hasAllFiles, sizeBytes));
+        logsByPath.put(key, new JobLog(paths, inProgress, true, hasAllFiles, sizeBytes));
     }
 }

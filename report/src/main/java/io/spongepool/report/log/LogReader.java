@@ -9,26 +9,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.SnappyError;
 
-/** Reads one job's log in constant memory. Defects become warnings, and the readable events still count. */
+/** Reads one log in constant memory. Defects become warnings, and the readable events still count. */
 public final class LogReader {
-    /** {@code job} is null if the log has no readable start event; the caller must then discard the tasks. */
-    public record Result(@Nullable Job job, List<Warning> warnings) {}
+    /** The caller must discard the tasks whose key is not in {@code jobsByKey}, because their job has no readable start. */
+    public record Result(Map<String, Job> jobsByKey, List<Warning> warnings) {}
+
+    private static final String NOT_A_LOG = "is not a log of MapReduce, Tez or Spark";
 
     private final JobLog log;
-    private final Consumer<Task> taskConsumer;
+    private final BiConsumer<String, Task> taskConsumer;
     private final List<Warning> warnings = new ArrayList<>();
     private @Nullable EventParser parser;
 
-    private LogReader(JobLog log, Consumer<Task> taskConsumer) {
+    private LogReader(JobLog log, BiConsumer<String, Task> taskConsumer) {
         this.log = log;
         this.taskConsumer = taskConsumer;
     }
 
-    public static Result readLog(JobLog log, Consumer<Task> taskConsumer) {
+    /** {@code taskConsumer} also receives the key of the task's job.  */
+    public static Result readLog(JobLog log, BiConsumer<String, Task> taskConsumer) {
         return new LogReader(log, taskConsumer).readFiles();
     }
 
@@ -38,7 +42,7 @@ public final class LogReader {
             return false;
         }
         try (InputStream source = Codecs.openFile(file)) {
-            return createParser(new LineInput(source).peekHead(), task -> {}) != null;
+            return createParser(new LineInput(source).peekHead(), (key, task) -> {}) != null;
         } catch (IOException | RuntimeException | SnappyError e) {
             return false;
         }
@@ -57,11 +61,14 @@ public final class LogReader {
                         file.toFile().length() == 0);
             }
         }
-        Job job = parser == null ? null : parser.getJob();
-        if (warnings.isEmpty() && (job == null || job.status() == Job.Status.INCOMPLETE)) {
-            addEarlyEnd(log.getLastFile(), "has no event for the job's " + (job == null ? "start" : "end"), true);
+        Map<String, Job> jobs = parser == null ? Map.of() : parser.getJobs();
+        if (warnings.isEmpty() && jobs.isEmpty() && (parser == null || parser.requiresJob())) {
+            addEarlyEnd(log.getLastFile(), "has no event for the job's start", true);
+        } else if (warnings.isEmpty()
+                && jobs.values().stream().anyMatch(job -> job.status() == Job.Status.INCOMPLETE)) {
+            addEarlyEnd(log.getLastFile(), "has no event for the job's end", true);
         }
-        return new Result(job, warnings);
+        return new Result(jobs, warnings);
     }
 
     private void parseFile(Path file, LineInput input) {
@@ -73,10 +80,11 @@ public final class LogReader {
         try {
             if (parser != null) {
                 parser.parseFile(input);
+            } else if (!log.expected()) {
+                warnings.add(new Warning(file.toString(), Warning.Kind.IGNORED, NOT_A_LOG));
+                return;
             } else if (!head.isEmpty()) {
-                addError(
-                        file,
-                        "is neither a MapReduce job history file nor a Spark event log, or lacks its codec's extension");
+                addError(file, NOT_A_LOG);
                 return;
             }
         } catch (EOFException e) {
@@ -93,9 +101,15 @@ public final class LogReader {
         }
     }
 
-    private static @Nullable EventParser createParser(String head, Consumer<Task> taskConsumer) {
+    private static @Nullable EventParser createParser(String head, BiConsumer<String, Task> taskConsumer) {
         if (head.startsWith("Avro-")) {
             return new JobHistoryParser(taskConsumer);
+        }
+        if (head.startsWith("SEQ") && head.contains(TezProtoParser.VALUE_CLASS)) {
+            return new TezProtoParser(taskConsumer);
+        }
+        if (head.matches("(?s)\\W*\"entity\".*")) {
+            return new TezJsonParser(taskConsumer);
         }
         return head.matches("(?s)\\W*\"Event\".*") ? new SparkEventParser(taskConsumer) : null;
     }

@@ -1,33 +1,21 @@
 package io.spongepool.report.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a Spark event log: one JSON object per line, whose first field is the event type. */
 final class SparkEventParser extends EventParser {
     private static final String COUNTER_PREFIX = "spongepool.";
-
-    /** A query plan nests two levels for each operator, and can exceed Jackson's default limit. */
-    private static final int MAX_NESTING_DEPTH = 100_000;
-
-    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxNestingDepth(MAX_NESTING_DEPTH)
-                            .build())
-                    .build())
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     record ApplicationStart(
             @JsonProperty(value = "App ID", required = true) String id,
@@ -42,6 +30,14 @@ final class SparkEventParser extends EventParser {
     record ApplicationEnd(
             @JsonProperty("Timestamp") long millis,
             @JsonProperty("ExitCode") int exitCode) {}
+
+    record JobEvent(
+            @JsonProperty("Job ID") int id,
+            @JsonProperty("Job Result") @Nullable JobResult result) {}
+
+    record JobResult(@JsonProperty("Exception") @Nullable JobException exception) {}
+
+    record JobException(@JsonProperty("Message") @Nullable String message) {}
 
     record TaskEnd(
             @JsonProperty(value = "Stage ID", required = true)
@@ -89,7 +85,13 @@ final class SparkEventParser extends EventParser {
             @JsonProperty("Local Bytes Read") long localBytes,
             @JsonProperty("Remote Bytes Read") long remoteBytes) {}
 
-    SparkEventParser(Consumer<Task> taskConsumer) {
+    private final JobRecorder job = getRecorder("");
+
+    // A driver that dies of an exception still ends its application, with no exit code or with 0. Its Spark jobs tell.
+    private final Set<Integer> runningJobIds = new HashSet<>();
+    private Job.Status lastJobStatus = Job.Status.FINISHED;
+
+    SparkEventParser(BiConsumer<String, Task> taskConsumer) {
         super(taskConsumer);
     }
 
@@ -100,7 +102,7 @@ final class SparkEventParser extends EventParser {
 
     /** Checks the syntax of irrelevant events too, because corruption of a newline joins two events. */
     private void parseLine(LineInput input) throws IOException {
-        try (JsonParser parser = JSON.createParser(input)) {
+        try (JsonParser parser = JSON.createParser(new LenientUtf8Reader(input))) {
             while (parser.nextToken() != null) {
                 parseEvent(parser);
             }
@@ -118,7 +120,7 @@ final class SparkEventParser extends EventParser {
             case "SparkListenerApplicationStart" -> {
                 ApplicationStart event = JSON.readValue(parser, ApplicationStart.class);
                 String id = event.attemptId == null ? event.id : event.id + "_" + event.attemptId;
-                recordStart(
+                job.recordStart(
                         Job.Engine.SPARK,
                         String.valueOf(id),
                         String.valueOf(event.name),
@@ -127,7 +129,14 @@ final class SparkEventParser extends EventParser {
             }
             case "SparkListenerApplicationEnd" -> {
                 ApplicationEnd event = JSON.readValue(parser, ApplicationEnd.class);
-                recordEnd(event.exitCode == 0 ? Job.Status.FINISHED : Job.Status.FAILED, event.millis);
+                Job.Status status = runningJobIds.isEmpty() ? lastJobStatus : Job.Status.KILLED;
+                job.recordEnd(event.exitCode == 0 ? status : Job.Status.FAILED, event.millis);
+            }
+            case "SparkListenerJobStart" -> runningJobIds.add(JSON.readValue(parser, JobEvent.class).id);
+            case "SparkListenerJobEnd" -> {
+                JobEvent event = JSON.readValue(parser, JobEvent.class);
+                runningJobIds.remove(event.id);
+                lastJobStatus = classifyResult(event.result);
             }
             default -> {
                 for (; parser.hasToken(JsonToken.FIELD_NAME); parser.nextToken()) {
@@ -136,6 +145,18 @@ final class SparkEventParser extends EventParser {
                 }
             }
         }
+    }
+
+    /** Adaptive queries cancel the jobs that they no longer need, which is no failure. */
+    private static Job.Status classifyResult(@Nullable JobResult result) {
+        if (result == null || result.exception == null) {
+            return Job.Status.FINISHED;
+        }
+        String message = String.valueOf(result.exception.message);
+        if (message.contains("SparkContext was shut down")) {
+            return Job.Status.KILLED;
+        }
+        return message.matches("(?s)(\\[\\w+\\] )?Job \\d+ cancelled.*") ? Job.Status.FINISHED : Job.Status.FAILED;
     }
 
     private void handleTaskEnd(TaskEnd event) {
@@ -157,7 +178,7 @@ final class SparkEventParser extends EventParser {
         Task.checkCounter("Disk Bytes Spilled", metrics.spilledBytes);
         // Spark's metric includes bytes in Spongepool, but omits some spills that Spongepool's counter includes.
         long spilledBytes = Math.max(metrics.spilledBytes, pool == null ? 0 : pool.spilledBytes());
-        recordTask(new Task(
+        job.recordTask(new Task(
                 "stage " + event.stageId + " TID " + event.info.id,
                 String.valueOf(event.stageId),
                 event.stageId + "." + event.info.index,

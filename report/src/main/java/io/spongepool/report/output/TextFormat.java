@@ -5,6 +5,7 @@ import io.spongepool.node.config.Units;
 import io.spongepool.report.log.Job;
 import io.spongepool.report.log.PoolCounters;
 import io.spongepool.report.log.Spill;
+import io.spongepool.report.summary.GainModel;
 import io.spongepool.report.summary.Report;
 import io.spongepool.report.summary.Report.JobRow;
 import io.spongepool.report.summary.Report.TaskRow;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The report as tables for a terminal. */
@@ -44,21 +46,22 @@ public final class TextFormat {
         Timeline.Summary timeline = report.timeline();
         sections.add(String.format(
                 Locale.ROOT,
-                "Spilled: %s, by %,d of %,d jobs and %,d of %,d task attempts%s%s",
+                "Spilled: %s, by %,d of %,d jobs and %,d of %,d task attempts%s%s%s",
                 formatSpill(totals.spill()),
                 totals.spillingJobCount(),
                 totals.jobCount(),
                 totals.spillingTaskCount(),
                 totals.taskCount(),
                 timeline == null ? "" : formatPeriods(timeline),
-                formatPoolTotals(totals)));
+                formatPoolTotals(totals),
+                timeline == null ? "" : formatSavedTime(report)));
         addJobs(report.jobs());
         addTasks(report.tasks());
         addPoolJobs(report.jobs());
         if (timeline != null) {
             addTimeline(timeline);
             sections.add("""
-                    ~ marks an estimate: MapReduce does not count bytes spilled to local disk, and no log says when a task spilled.
+                    ~ marks an estimate: MapReduce and Tez do not count bytes spilled to local disk, and no log says when a task spilled.
                     Skew is a task's input size or run time over the mean of its stage's other tasks. A job shows that of its largest task.""");
         }
         return String.join("\n\n", sections);
@@ -73,6 +76,22 @@ public final class TextFormat {
                         "\nPeak: %,d spilling tasks at once; running tasks need at most %s",
                         timeline.whole().peakTasks(),
                         formatSize(timeline.whole().peakBytes(), true));
+    }
+
+    private static String formatSavedTime(Report report) {
+        GainModel model = report.gainModel();
+        return "\nEstimated time saved with Spongepool: ~"
+                + formatDuration(report.totals().estimatedSavedMillis())
+                + " of job run time, for disks of " + Units.formatSize(model.diskRate()) + "/s, links of "
+                + Units.formatSize(model.linkRate()) + "/s and " + Units.formatSize(model.cacheBytes())
+                + " of page cache";
+    }
+
+    private static String formatFallbacks(PoolCounters pool) {
+        String causes = pool.fallbackCauses().entrySet().stream()
+                .map(entry -> entry.getValue() + " " + entry.getKey().replace('_', ' '))
+                .collect(Collectors.joining(", "));
+        return pool.fallbackTasks() + (causes.isEmpty() ? "" : " (" + causes + ")");
     }
 
     private static String formatPoolTotals(Report.Totals totals) {
@@ -98,6 +117,7 @@ public final class TextFormat {
                         .addText("STATUS", row -> row.job().status().name().toLowerCase(Locale.ROOT))
                         .addNumber("RUN TIME", row -> formatRunTime(row.job()))
                         .addNumber("SPILLED", row -> formatSpill(row.spill()))
+                        .addNumber("EST. SAVED", row -> "~" + formatDuration(row.estimatedSavedMillis()))
                         .addNumber("SPILLING TASKS", row -> row.spillingTaskCount() + " of " + row.taskCount())
                         .addNumber(
                                 "LARGEST TASK", row -> formatSize(row.largestTaskBytes(), row.largestTaskEstimated()))
@@ -131,7 +151,7 @@ public final class TextFormat {
                         .addSize("LOCAL DISK", row -> getPool(row).localDiskBytes())
                         .addSize("REMOTE DISK", row -> getPool(row).remoteDiskBytes())
                         .addNumber("BLOCKED", row -> formatBlockedTime(row.spill()))
-                        .addNumber("FALLBACK TASKS", row -> getPool(row).fallbackTasks()),
+                        .addNumber("FALLBACK TASKS", row -> formatFallbacks(getPool(row))),
                 jobs.stream().filter(row -> row.spill().spongepool() != null).toList());
     }
 

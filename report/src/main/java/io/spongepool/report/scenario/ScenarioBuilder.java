@@ -3,6 +3,7 @@ package io.spongepool.report.scenario;
 import io.spongepool.node.config.Units;
 import io.spongepool.report.log.Task;
 import io.spongepool.report.scenario.WorkerLoad.JobTask;
+import io.spongepool.report.summary.GainModel;
 import io.spongepool.report.summary.Timeline.Interval;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
  */
 public final class ScenarioBuilder {
     private static final int MAX_WORKER_COUNT = 16;
+    /** A full stripe and one more machine. */
+    private static final int MIN_WORKER_COUNT = 10;
 
     // The divisors of the built-in scenario "scaled". Rates are divided by their quotient.
     private static final int SIZE_DIVISOR = 100;
@@ -26,10 +29,12 @@ public final class ScenarioBuilder {
     private final long startMillis;
     private final long lengthMillis;
     private final int taskLimit;
+    private final GainModel hardware;
     private final Map<String, WorkerLoad> workersByHost = new HashMap<>();
 
     /** The scenario has the {@code taskLimit} largest tasks, and on each worker one that stands for the others. */
-    public ScenarioBuilder(Interval hour, int taskLimit) {
+    public ScenarioBuilder(Interval hour, int taskLimit, GainModel hardware) {
+        this.hardware = hardware;
         this.hour = hour;
         this.startMillis = hour.start().toEpochMilli();
         this.lengthMillis = hour.end().toEpochMilli() - startMillis;
@@ -75,7 +80,21 @@ public final class ScenarioBuilder {
                     .toList();
             appendWorker(text, String.format(Locale.ROOT, "worker-%02d", index + 1), worker, tasks, originMillis);
         }
+        if (sampleSize < MIN_WORKER_COUNT) {
+            text.append("\n# The logs name too few workers to lend to each other, so these idle ones are assumed.\n")
+                    .append("nodes.idle-workers.count = " + (MIN_WORKER_COUNT - sampleSize) + "\n");
+        }
+        if (!hasMeasurableSpill()) {
+            text.append(
+                    "\n# Every spill fits in the page cache, so a ratio of spill times would be noise.\nheadline = false\n");
+        }
         return text.toString();
+    }
+
+    public synchronized boolean hasMeasurableSpill() {
+        return workersByHost.values().stream()
+                .flatMap(worker -> worker.getLargestTasks().stream())
+                .anyMatch(task -> task.getBytes() > hardware.cacheBytes());
     }
 
     private String formatHeader(List<WorkerLoad> sample, List<WorkerLoad> workers) {
@@ -90,18 +109,20 @@ public final class ScenarioBuilder {
             extends = scaled
 
             # Logs do not describe the workers, so these are assumptions. Replace them with your own values, scaled.
-            # 10 GiB of idle memory, one disk of 150 MiB/s and a link of 10 Gbit/s:
+            # 10 GiB of idle memory, and the rates of --disk-rate and --link-rate:
             nodes.memory = 102 MiB
             nodes.disks = 1
-            nodes.disk-rate = 15 MiB/s
-            nodes.link-rate = 1 Gbit/s
+            nodes.disk-rate = %d B/s
+            nodes.link-rate = %d B/s
             """,
                 hour.start(),
                 hour.end(),
                 sample.size(),
                 workers.size(),
                 formatMeanBytes(sample),
-                formatMeanBytes(workers));
+                formatMeanBytes(workers),
+                Math.max(1, hardware.diskRate() * TIME_DIVISOR / SIZE_DIVISOR),
+                Math.max(1, hardware.linkRate() * TIME_DIVISOR / SIZE_DIVISOR));
     }
 
     private void appendWorker(

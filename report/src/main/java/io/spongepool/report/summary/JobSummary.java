@@ -6,11 +6,14 @@ import io.spongepool.report.log.Spill;
 import io.spongepool.report.log.Task;
 import io.spongepool.report.summary.Report.JobRow;
 import io.spongepool.report.summary.Report.TaskRow;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +34,25 @@ final class JobSummary {
         }
     }
 
+    /** The run time of a stage's longest task, as estimated without and with Spongepool. */
+    private record LongestTasks(long stockMillis, long poolMillis) {
+        LongestTasks merge(LongestTasks other) {
+            return new LongestTasks(Math.max(stockMillis, other.stockMillis), Math.max(poolMillis, other.poolMillis));
+        }
+    }
+
     private final Map<String, Stage> stages = new HashMap<>();
+    private final GainModel gainModel;
+    private final Map<String, LongestTasks> longestTasksByStage = new HashMap<>();
+    private final Set<String> hosts = new TreeSet<>();
     private final Timeline timeline = new Timeline();
     private final TopList<Task> largestTasks;
     private Spill spill = Spill.NONE;
     private long taskCount;
     private long spillingTaskCount;
 
-    JobSummary(int taskLimit) {
+    JobSummary(int taskLimit, GainModel gainModel) {
+        this.gainModel = gainModel;
         largestTasks = new TopList<>(
                 taskLimit,
                 Comparator.comparingLong((Task task) -> -task.spill().spilledBytes())
@@ -51,9 +65,14 @@ final class JobSummary {
         if (task.succeeded()) {
             stages.put(
                     task.stage(), stages.getOrDefault(task.stage(), Stage.EMPTY).plus(task, 1));
+            longestTasksByStage.merge(
+                    task.stage(),
+                    new LongestTasks(gainModel.estimateStockMillis(task), gainModel.estimatePoolMillis(task)),
+                    LongestTasks::merge);
         }
         if (task.spill().spilledBytes() > 0) {
             spillingTaskCount++;
+            hosts.add(task.host().intern());
             timeline.addTask(task);
             largestTasks.add(task);
         }
@@ -87,7 +106,19 @@ final class JobSummary {
                 largestSpill.estimatedBytes() > 0,
                 largest == null ? null : largest.dataSkew(),
                 largest == null ? null : largest.timeSkew(),
+                estimateSavedMillis(job),
+                List.copyOf(hosts),
                 log.getLastFile().toString());
+    }
+
+    /** A stage ends with its longest task. Stages can overlap, so a job on local files saves at most its run time. */
+    private long estimateSavedMillis(Job job) {
+        long savedMillis = longestTasksByStage.values().stream()
+                .mapToLong(stage -> stage.stockMillis - stage.poolMillis)
+                .sum();
+        return spill.getPoolBytes() > 0
+                ? savedMillis
+                : Math.min(savedMillis, Duration.between(job.start(), job.end()).toMillis());
     }
 
     /** The stage's mean excludes {@code successfulAttempt} of {@code task}, which would dominate it in a small stage. */

@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param timeline null if no task spilled
  * @param jobs all jobs, in descending order of spilled bytes
  * @param tasks the tasks that spilled most, in the same order
+ * @param otherTasks the largest tasks of each job and of each host that are not in {@code tasks}
  */
 public record Report(
         Totals totals,
         Timeline.@Nullable Summary timeline,
         List<JobRow> jobs,
         List<TaskRow> tasks,
+        List<TaskRow> otherTasks,
+        GainModel gainModel,
         List<Warning> warnings) {
     public record Totals(
             int jobCount,
@@ -27,9 +30,10 @@ public record Report(
             long spongepoolJobCount,
             long taskCount,
             long spillingTaskCount,
-            @JsonUnwrapped Spill spill) {}
+            @JsonUnwrapped Spill spill,
+            long estimatedSavedMillis) {}
 
-    /** {@code dataSkew} and {@code timeSkew} are those of the task that spilled most. */
+    /** {@code dataSkew} and {@code timeSkew} are those of the task that spilled most. {@code hosts} ran its spilling tasks. */
     public record JobRow(
             @JsonUnwrapped Job job,
             long taskCount,
@@ -39,6 +43,8 @@ public record Report(
             boolean largestTaskEstimated,
             @Nullable Double dataSkew,
             @Nullable Double timeSkew,
+            long estimatedSavedMillis,
+            List<String> hosts,
             String file) {}
 
     /** A skew is the task's input size or duration over the mean of its stage's other tasks; null if unknown. */

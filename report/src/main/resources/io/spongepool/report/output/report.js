@@ -53,6 +53,10 @@ function renderTotals() {
     createHtml('dt', {}, label), createHtml('dd', {}, createHtml('b', {}, value), createHtml('small', {}, detail))));
   addTotal('Spilled', formatSize(totals.spilled_bytes, totals.estimated_bytes > 0),
     `by ${formatCount(totals.spilling_job_count)} of ${formatCount(totals.job_count)} jobs`);
+  addTotal('Estimated time saved', `~${formatDuration(totals.estimated_saved_millis)}`, 'of job run time, with Spongepool');
+  const model = report.gain_model;
+  getElement('gain-model').textContent = `disks of ${formatSize(model.disk_rate)}/s, links of ` +
+    `${formatSize(model.link_rate)}/s and ${formatSize(model.cache_bytes)} of page cache for each task`;
   if (timeline) {
     const {whole, worst_hour: worstHour} = timeline;
     getElement('period').textContent =
@@ -226,6 +230,11 @@ function defineSpillColumns(rows) {
   ];
 }
 
+function formatFallbacks(pool) {
+  const causes = Object.entries(pool.fallback_causes ?? {}).map(([cause, count]) => `${count} ${cause.replace('_', ' ')}`);
+  return formatCount(pool.fallback_tasks) + (causes.length > 0 ? ` (${causes.join(', ')})` : '');
+}
+
 function renderTables() {
   const renderProblem = (text, isProblem) => createHtml('span', {class: isProblem ? 'problem' : ''}, text);
   const jobColumn = defineText('Job', job => job.name, job => renderName(job.name, job.id));
@@ -237,7 +246,7 @@ function renderTables() {
   const skewColumns = [['Data skew', 'data_skew'], ['Time skew', 'time_skew']].map(([heading, field]) =>
     defineNumber(heading, row => row[field] ?? -1, row => row[field] === null ? '–'
       : createHtml('span', {class: row[field] >= HIGH_SKEW ? 'skewed' : ''}, `${row[field].toFixed(1)}×`)));
-  const getJobText = job => `${job.name} ${job.id} ${job.user}`;
+  const getJobText = job => `${job.name} ${job.id} ${job.user} ${job.hosts.join(' ')}`;
   const usersByJobId = new Map(report.jobs.map(job => [job.id, job.user]));
 
   const jobs = report.jobs.filter(job => job.spilled_bytes > 0);
@@ -248,13 +257,14 @@ function renderTables() {
     startColumn,
     runTimeColumn,
     ...defineSpillColumns(jobs),
+    defineNumber('Est. saved', job => job.estimated_saved_millis, job => `~${formatDuration(job.estimated_saved_millis)}`),
     defineNumber('Spilling tasks', job => job.spilling_task_count,
       job => `${formatCount(job.spilling_task_count)} of ${formatCount(job.task_count)}`),
     defineNumber('Largest task', job => job.largest_task_bytes,
       job => formatSize(job.largest_task_bytes, job.largest_task_estimated)),
     ...skewColumns,
   ], 'Spilled', getJobText);
-  addTable('tasks', report.tasks, [
+  addTable('tasks', [...report.tasks, ...report.other_tasks], [
     defineText('Job', task => task.job_name, task => renderName(task.job_name, task.job_id)),
     defineText('Task', task => task.id, task => renderName(
       task.id.replace(/^attempt_\d+_\d+_/, '') + (task.succeeded ? '' : ' (unsuccessful)'), task.host)),
@@ -274,7 +284,7 @@ function renderTables() {
       defineNumber(label, job => job.spongepool[field], job => formatSize(job.spongepool[field]))),
     blockedColumn,
     defineNumber('Fallback tasks', job => job.spongepool.fallback_tasks,
-      job => renderProblem(formatCount(job.spongepool.fallback_tasks), job.spongepool.fallback_tasks > 0)),
+      job => renderProblem(formatFallbacks(job.spongepool), job.spongepool.fallback_tasks > 0)),
   ], 'To Spongepool', getJobText);
   addTable('warnings', report.warnings, [
     defineText('Kind', warning => warning.kind, warning => renderProblem(warning.kind, warning.kind === 'error')),

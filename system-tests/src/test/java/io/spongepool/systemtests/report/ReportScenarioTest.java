@@ -25,7 +25,7 @@ class ReportScenarioTest {
     void benchmarksWorstHourOfSparkLog() throws Exception {
         Path log = Path.of("../report/src/test/logs/spark/eventlog_v2_local-1799418535330");
         Path scenario = directory.resolve("worst-hour.properties");
-        runCommand("report", log, "--scenario", scenario, "--scenario-tasks=1");
+        runCommand("report", log, "--scenario", scenario, "--scenario-tasks=1", "--page-cache=0");
 
         JsonObject result = JsonParser.parseString(
                         runCommand("bench", scenario, "--json", "--set=warm-up=0s", "--dir", directory))
