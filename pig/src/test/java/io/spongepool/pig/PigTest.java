@@ -57,7 +57,7 @@ class PigTest extends AbstractAgentTest {
             assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
             long storedBytes = verifyStoredBytes(job);
             assertThat(storedBytes).isGreaterThan(2L * ROW_COUNT * Payloads.ROW_BYTES);
-            assertThat(job.findLogLines("SPILLED_BYTES=" + storedBytes))
+            assertThat(job.findLogLines("SPONGEPOOL-SPILLED-BYTES: Number of bytes written=" + storedBytes))
                     .as("the task's counter")
                     .isNotEmpty();
         }

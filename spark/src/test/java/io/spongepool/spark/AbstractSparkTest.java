@@ -176,8 +176,8 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
 
                 assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
                 assertThat(job.findLogLines(" files to Spongepool"))
-                        .as("attempts 0 and 2")
-                        .hasSize(2);
+                        .as("attempts 0, 1 and 2")
+                        .hasSize(3);
             }
         }
     }
@@ -209,7 +209,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
 
     @Test
     void givesLastAttemptOfBarrierStageLocalDisk() throws IOException {
-        List<String> settings = List.of("master=local[2]", "stage.maxConsecutiveAttempts=3");
+        List<String> settings = List.of("stage.maxConsecutiveAttempts=3");
         try (JobProcess job = startJob("barrier-stage", getAgentOptions(), settings)) {
             assertThat(job.waitForResults()).containsExactly(Integer.toString(SparkJobs.BARRIER_JOB_ROWS));
             assertThat(job.findLogLines("files to Spongepool")).hasSize(2);
