@@ -10,6 +10,7 @@ import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,7 +48,15 @@ final class StatusPageTest {
             SeededFile.writeFile(second, 24, 2);
             checkSessions();
             checkDrain();
-            checkLostLenders(List.of(first, second));
+            List<SpillSession> sessions = new ArrayList<>(List.of(first, second));
+            while (sessions.size() < 13) {
+                sessions.add(SpillSession.open(
+                        cluster.getNode(4).getSocket(),
+                        "attempt_1700000000000_0042_r_0000" + (10 + sessions.size()) + "_0"));
+                SeededFile.writeFile(sessions.get(sessions.size() - 1), 4, sessions.size());
+            }
+            checkStalledTasks();
+            checkLostLenders(sessions);
         }
     }
 
@@ -88,6 +97,25 @@ final class StatusPageTest {
         browser.waitForText("#releases", text -> assertThat(text).isEmpty());
     }
 
+    private void checkStalledTasks() throws Exception {
+        browser.waitForText("#sessions", "_0042_r_", "3 more");
+        assertThat(
+                        browser.runScript(
+                                "return [...document.querySelectorAll('#sessions td.number')].filter(cell => cell.scrollWidth > cell.clientWidth).length"))
+                .as("clipped sizes")
+                .isEqualTo(0L);
+        cluster.getNode(4).kill();
+        browser.waitForText("#sessions", "stalled", "000001_0", "3 more");
+        assertThat(readOutput("status", "--all", "--socket", cluster.getNode(0).getSocket())
+                        .lines()
+                        .filter(line -> line.contains("Task stalled")))
+                .hasSize(13);
+        browser.saveScreenshot("stalled-tasks");
+        cluster.getNode(4).start();
+        browser.waitForText(
+                "#sessions", text -> assertThat(text).contains("000001_0").doesNotContain("stalled"));
+    }
+
     private void checkLostLenders(List<SpillSession> sessions) throws Exception {
         Path socket = cluster.getNode(0).getSocket();
         String lender = getAddress(1);
@@ -100,6 +128,7 @@ final class StatusPageTest {
         assertThat(browser.countElements("a.cell.down")).isEqualTo(2);
         assertThat(readOutput("status", "--socket", socket)).contains(expectedTexts);
         browser.saveScreenshot("two-lenders-down");
+
         runCommand("status", "--wait-healthy", "--timeout", "8 s", "--socket", socket)
                 .assertFailure("Not healthy", getAddress(4) + " has ");
 
@@ -107,9 +136,19 @@ final class StatusPageTest {
             session.close();
         }
         browser.waitForText("#problems", "Data lost", "task attempt_1_r_000001_0 was still unreadable");
+        cluster.getNode(4).stop();
+        cluster.getNode(4).start();
+        assertThat(readOutput("status", "--all", "--socket", cluster.getNode(4).getSocket()))
+                .contains("task attempt_1_r_000001_0 was still unreadable");
 
         // No running tracker has heard from the lender, so its name comes from their files.
+        browser.getDriver().get(cluster.getNode(3).getHttpUri() + "#node=" + lender);
+        browser.waitForText("#node-details", lender);
         cluster.getNode(0).kill();
+        browser.waitForText("#problems", "No tracker");
+        assertThat(browser.runScript("""
+                document.getElementById("search").dispatchEvent(new Event("input"));
+                return document.getElementById("problems").innerText;""")).asString().contains("No tracker");
         assertThat(readOutput("status", "--socket", cluster.getNode(3).getSocket()))
                 .contains("No tracker answers; the seeds are " + getAddress(0));
         cluster.getNode(0).start();

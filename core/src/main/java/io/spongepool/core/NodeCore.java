@@ -6,6 +6,7 @@ import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.Problems;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.holder.Holder;
 import io.spongepool.core.membership.Membership;
@@ -84,6 +85,10 @@ public final class NodeCore {
 
     public AdminService getAdminService() {
         return adminService;
+    }
+
+    public Problems getProblems() {
+        return context.problems;
     }
 
     public SilentMemberTable getSilentMembers() {

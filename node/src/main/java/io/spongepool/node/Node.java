@@ -9,6 +9,7 @@ import io.spongepool.core.port.MetadataLog;
 import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
+import io.spongepool.node.admin.EventFile;
 import io.spongepool.node.admin.HostStatus;
 import io.spongepool.node.admin.NodeAdminHandler;
 import io.spongepool.node.admin.RosterFile;
@@ -122,8 +123,11 @@ final class Node {
                         new OperatorLog()));
         admin = nodeCore.getAdminService();
         nodeCore.setBuild(BuildInfo.readBuild());
-        RosterFile rosterFile = new RosterFile(Stream.concat(Stream.of(memoryDirectory), diskDirectories.stream())
-                .toList());
+        List<Path> allDirectories = Stream.concat(Stream.of(memoryDirectory), diskDirectories.stream())
+                .toList();
+        EventFile eventFile = new EventFile(allDirectories);
+        nodeCore.getProblems().restoreEvents(eventFile.readEvents(), eventFile::writeEvents);
+        RosterFile rosterFile = new RosterFile(allDirectories);
         nodeCore.getSilentMembers().restoreRoster(rosterFile.readRoster(), rosterFile::writeRoster);
         startCore(nodeCore, memoryDirectory);
 

@@ -92,6 +92,9 @@ public final class SparkJobs {
                         .rdd()
                         .barrier()
                         .mapPartitions(new EarlyStageFailure(), false, ClassTag$.MODULE$.apply(Row.class))
+                        .toJavaRDD()
+                        .map(row -> 1)
+                        .repartition(1)
                         .count());
             case "attempts":
                 return awaitRelease(arguments[1], runSingleTaskSort(spark, SparkJobs::failOrStallEarlyAttempt));

@@ -7,21 +7,27 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Collects the problems of this node from all its parts. */
 public final class Problems {
-    private static final int MAX_COUNT_PER_TITLE = 8;
-    private static final int MAX_EVENT_COUNT = 64;
+    private static final int MAX_COUNT_PER_TITLE = 128;
+    private static final int MAX_EVENT_COUNT = 256;
     private static final long EVENT_RETENTION_NANOS = 3600 * Durations.SECOND;
+
+    /** An event as it is kept across a restart. */
+    public record StoredEvent(String subject, Problem problem, long ageMillis) {}
 
     private record Event(Problem problem, long nanos) {}
 
     private final Scheduler scheduler;
     private final List<Supplier<List<Problem>>> sources = new ArrayList<>();
     private final Map<List<String>, Event> events = new LinkedHashMap<>();
+
+    private Consumer<List<StoredEvent>> storage = unused -> {};
 
     Problems(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -34,9 +40,24 @@ public final class Problems {
 
     /** Lists {@code problem} for an hour. It replaces an earlier event with the same title and {@code subject}. */
     public void recordEvent(String subject, Problem problem) {
+        addEvent(subject, problem, scheduler.getNanos());
+        List<StoredEvent> stored = new ArrayList<>();
+        events.forEach((key, event) -> stored.add(new StoredEvent(
+                key.get(1), event.problem(), (scheduler.getNanos() - event.nanos()) / Durations.MILLISECOND)));
+        storage.accept(stored);
+    }
+
+    /** Adds the previous process's {@code stored} events, and passes all events to {@code output} after each new one. */
+    public void restoreEvents(List<StoredEvent> stored, Consumer<List<StoredEvent>> output) {
+        stored.forEach(event -> addEvent(
+                event.subject(), event.problem(), scheduler.getNanos() - event.ageMillis() * Durations.MILLISECOND));
+        storage = output;
+    }
+
+    private void addEvent(String subject, Problem problem, long nanos) {
         List<String> key = List.of(problem.title(), subject);
         events.remove(key);
-        events.put(key, new Event(problem, scheduler.getNanos()));
+        events.put(key, new Event(problem, nanos));
         if (events.size() > MAX_EVENT_COUNT) {
             events.remove(events.keySet().iterator().next());
         }

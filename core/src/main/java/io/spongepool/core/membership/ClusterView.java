@@ -49,6 +49,7 @@ public record ClusterView(
                 first.isDown() && second.isDown()
                         ? Math.min(first.silenceMillis(), second.silenceMillis())
                         : Math.max(first.silenceMillis(), second.silenceMillis()),
-                first.idle() && second.idle());
+                first.idle() && second.idle(),
+                (first.largestSessions().isEmpty() ? second : first).largestSessions());
     }
 }

@@ -9,6 +9,7 @@ import io.spongepool.core.message.Roster;
 import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.SessionStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A tracker's members that have stopped reporting. They stay until they report again or an operator dismisses them. */
 public final class SilentMemberTable {
-    private record Entry(NodeInfo node, long lastReportNanos, boolean idle) {}
+    private record Entry(NodeInfo node, long lastReportNanos, boolean idle, List<SessionStatus> largestSessions) {}
 
     private final NodeContext context;
     private final Supplier<List<NodeInfo>> reportingMembers;
@@ -43,7 +44,8 @@ public final class SilentMemberTable {
         storedHistoryNanos = restoredHistoryNanos;
         for (SilentMember member : stored.members()) {
             long lastReportNanos = context.getRunningNanos() - member.silenceMillis() * Durations.MILLISECOND;
-            entries.putIfAbsent(member.node().address(), new Entry(member.node(), lastReportNanos, member.idle()));
+            entries.putIfAbsent(
+                    member.node().address(), new Entry(member.node(), lastReportNanos, member.idle(), List.of()));
         }
         reportingMembers.get().forEach(node -> entries.remove(node.address()));
     }
@@ -67,7 +69,13 @@ public final class SilentMemberTable {
         if (idle && summary.state() == HolderState.DRAINED) {
             return;
         }
-        entries.put(summary.node().address(), new Entry(summary.node(), lastReportNanos, idle));
+        entries.put(
+                summary.node().address(),
+                new Entry(
+                        summary.node(),
+                        lastReportNanos,
+                        idle,
+                        summary.inferDetails().largestSessions()));
         if (entries.size() > PeerMessage.MAX_MEMBER_COUNT) {
             entries.remove(entries.keySet().iterator().next());
         }
@@ -105,7 +113,8 @@ public final class SilentMemberTable {
             members.add(new SilentMember(
                     entry.node(),
                     silenceNanos > lifetimeNanos ? silenceNanos / Durations.MILLISECOND : 0,
-                    entry.idle()));
+                    entry.idle(),
+                    entry.largestSessions()));
         }
         return new Roster(getHistoryNanos() / Durations.MILLISECOND, members);
     }

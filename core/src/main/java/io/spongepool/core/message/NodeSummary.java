@@ -39,7 +39,8 @@ public record NodeSummary(
      */
     public record Details(
             Build build, long reclaimRemainingBytes, List<Problem> problems, List<SessionStatus> largestSessions) {
-        public static final int MAX_SESSION_COUNT = 10;
+        /** More than the tasks that a worker runs at once. */
+        public static final int MAX_SESSION_COUNT = 32;
     }
 
     /** Returns the details, or as much of them as the other fields imply. */

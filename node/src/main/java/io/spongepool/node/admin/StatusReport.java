@@ -48,8 +48,13 @@ public record StatusReport(
 
     public record ProblemRow(String node, boolean critical, String title, String message) {}
 
-    /** A node that has stopped reporting and has not been dismissed. */
-    public record DownNodeRow(String address, String machineId, String rack, long downSeconds) {}
+    /** A node that has stopped reporting and has not been dismissed. The sessions of its last report are stalled. */
+    public record DownNodeRow(
+            String address, String machineId, String rack, long downSeconds, List<SessionRow> largestSessions) {
+        public DownNodeRow {
+            largestSessions = Objects.requireNonNullElse(largestSessions, List.of());
+        }
+    }
 
     /**
      * One node. {@code storedBytes} and {@code writeBytesPerSecond} describe its own sessions. {@code version} and
@@ -179,7 +184,11 @@ public record StatusReport(
                                     member.node().address(),
                                     member.node().machineId(),
                                     member.node().rack(),
-                                    member.silenceMillis() / 1000))
+                                    member.silenceMillis() / 1000,
+                                    member.largestSessions().stream()
+                                            .map(session -> SessionRow.from(
+                                                    member.node().address(), session))
+                                            .toList()))
                             .toList());
         }
 
@@ -243,6 +252,15 @@ public record StatusReport(
                     "Node down",
                     "No report for " + formatAge(Duration.ofMillis(member.silenceMillis()))
                             + "; start it, or run 'spongepool dismiss " + address + "'"));
+            for (SessionStatus session : member.largestSessions()) {
+                rows.add(
+                        new ProblemRow(
+                                address,
+                                true,
+                                "Task stalled",
+                                "Task " + session.taskName()
+                                        + " was running when its node went down, and fails unless the node returns within a minute"));
+            }
         }
         for (NodeSummary member : members) {
             for (Problem problem : member.inferDetails().problems()) {

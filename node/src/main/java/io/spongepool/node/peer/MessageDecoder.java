@@ -138,7 +138,10 @@ final class MessageDecoder {
     private Roster readRoster() {
         return new Roster(
                 readLong(),
-                readList(PeerMessage.MAX_MEMBER_COUNT, () -> new SilentMember(readNode(), readLong(), readBoolean())));
+                readList(
+                        PeerMessage.MAX_MEMBER_COUNT,
+                        () -> new SilentMember(
+                                readNode(), readLong(), readBoolean(), version >= 3 ? readSessions() : List.of())));
     }
 
     private NodeInfo readNode() {

@@ -136,6 +136,9 @@ final class MessageEncoder {
         writeList(roster.members(), member -> {
             writeNode(member.node());
             output.writeLong(member.silenceMillis()).writeBoolean(member.idle());
+            if (version >= 3) {
+                writeList(member.largestSessions(), this::writeSession);
+            }
         });
     }
 

@@ -15,6 +15,8 @@ const searchInput = document.getElementById("search");
 /** The last report that described the cluster, and when it arrived. */
 let shownReport = null;
 let shownTime = null;
+/** The last report of any kind, whose problems are current even without a tracker. */
+let latestReport = null;
 
 function renderTotals(cluster) {
   const versionCount = new Set(cluster.nodes.map(formatVersion)).size;
@@ -31,7 +33,7 @@ function renderTotals(cluster) {
 
 function renderReport() {
   if (shownReport === null) return;
-  renderProblems(shownReport);
+  renderProblems(latestReport);
   renderTotals(shownReport.cluster);
   renderSessions(shownReport.cluster);
   renderTiers(shownReport.cluster);
@@ -65,12 +67,14 @@ async function fetchReport() {
 
 function showReport(report) {
   main.hidden = false;
+  latestReport = report;
   document.getElementById("problems").classList.toggle("current", report.cluster === null);
   if (report.cluster === null) {
     renderProblems(report);
     renderFreshness("No tracker answers, so only this node's own problems are current.");
     return;
   }
+  const isFirst = shownReport === null;
   shownReport = report;
   shownTime = new Date();
   document.title = report.problems.length > 0 ? `(${report.problems.length}) Spongepool` : "Spongepool";
@@ -78,6 +82,11 @@ function showReport(report) {
   recordSample(report);
   renderReport();
   renderFreshness("");
+  if (isFirst) scrollToDetails();
+}
+
+function scrollToDetails() {
+  if (getParameter("node")) document.getElementById("node-details").scrollIntoView({ block: "nearest" });
 }
 
 function refreshPage() {
@@ -99,6 +108,14 @@ searchInput.addEventListener("keydown", (event) => {
 addEventListener("hashchange", () => {
   searchInput.value = getParameter("search");
   renderReport();
-  document.querySelector("#node-details h2").scrollIntoView({ block: "nearest" });
+  scrollToDetails();
+});
+// A link to the node that is already selected changes no fragment.
+main.addEventListener("click", (event) => {
+  const link = event.target.closest("a");
+  if (link && link.hash === location.hash) scrollToDetails();
+});
+document.addEventListener("selectionchange", () => {
+  document.getElementById("frozen").hidden = getSelection().isCollapsed;
 });
 refreshPage();

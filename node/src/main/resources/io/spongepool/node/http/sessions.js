@@ -2,12 +2,13 @@ import { createElement, updateContent } from "./dom.js";
 import { TIER_NAMES, createNodeLink, formatSize, sumTiers } from "./format.js";
 
 const ROW_COUNT = 10;
-const NAME_SUFFIX_LENGTH = 11;
+/** Covers "_0042_r_000007_0": the job's number, the task and the attempt. */
+const NAME_SUFFIX_LENGTH = 16;
 
 /** Clips a long name in the middle, because the attempts of one job differ only at the end. */
 function createTaskName(name) {
   const characters = [...name];
-  const suffix = characters.length > 2 * NAME_SUFFIX_LENGTH ? characters.splice(-NAME_SUFFIX_LENGTH) : [];
+  const suffix = characters.length > NAME_SUFFIX_LENGTH ? characters.splice(-NAME_SUFFIX_LENGTH) : [];
   return createElement("div", { class: "task", title: name },
     createElement("span", {}, characters.join("")), createElement("span", {}, suffix.join("")));
 }
@@ -29,7 +30,7 @@ function createRow(session, scaleBytes) {
   const { storedBytes } = session;
   return createElement("tr", { "data-key": session.node + session.id },
     createElement("td", {}, createTaskName(session.taskName), storedBytes ? createTierBar(storedBytes, scaleBytes) : ""),
-    createElement("td", {}, createNodeLink(session.node)),
+    createElement("td", {}, session.stalled ? createElement("b", { class: "stalled" }, "stalled ") : "", createNodeLink(session.node)),
     createElement("td", { class: "number" }, createElement("b", {}, formatSize(session.totalBytes))),
     ...Object.keys(TIER_NAMES).map((tier) =>
       createElement("td", { class: "number" }, storedBytes ? formatSize(storedBytes[tier]) : "?")));
@@ -47,20 +48,21 @@ export function createSessionDetails(node) {
 }
 
 export function renderSessions(cluster) {
-  const sessions = cluster.nodes.flatMap(listSessions)
+  const stalledSessions = cluster.downNodes.flatMap(listSessions).map((session) => ({ ...session, stalled: true }));
+  const sessions = [...stalledSessions, ...cluster.nodes.flatMap(listSessions)]
     .sort((left, right) => right.totalBytes - left.totalBytes)
     .slice(0, ROW_COUNT);
   if (sessions.length === 0) {
     updateContent("sessions", createElement("p", { class: "note" }, "No task is spilling."));
     return;
   }
-  const omittedCount = cluster.sessionCount - sessions.length;
+  const omittedCount = cluster.sessionCount + stalledSessions.length - sessions.length;
   updateContent("sessions",
     createElement("table", {},
       createElement("thead", {}, createElement("tr", {},
         createElement("th", {}, "Task"),
         createElement("th", { class: "node" }, "Node"),
-        createElement("th", { class: "number" }, "Stored"),
+        createElement("th", { class: "number total" }, "Stored"),
         ...Object.entries(TIER_NAMES).map(([tier, name]) =>
           createElement("th", { class: "number" }, createElement("i", { class: tier }), name)))),
       createElement("tbody", {}, ...sessions.map((session) => createRow(session, sessions[0].totalBytes)))),
