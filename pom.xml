@@ -43,6 +43,7 @@
     <excluded.test.tags>long</excluded.test.tags>
     <netty.version>4.2.22.Final</netty.version>
     <slf4j.version>2.0.20</slf4j.version>
+    <zstd.version>1.5.7-9</zstd.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/.* -XepOpt:NullAway:AnnotatedPackages=io.spongepool</errorprone.options>
   </properties>
 

@@ -67,7 +67,7 @@
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-9</version>
+      <version>${zstd.version}</version>
     </dependency>
   </dependencies>
 

@@ -37,8 +37,7 @@ final class ComponentSettings {
                 config.find(Settings.NETWORK_THREADS)
                         .orElse(PeerSettings.getDefaultThreadCount(config.getLinkBytesPerSecond())),
                 config.find(Settings.NETWORK_SEND_RATE).orElse(0L),
-                config.find(Settings.NETWORK_RECEIVE_RATE).orElse(0L),
-                config.get(Settings.NETWORK_COMPRESSION));
+                config.find(Settings.NETWORK_RECEIVE_RATE).orElse(0L));
     }
 
     static DiskSettings createDiskSettings(NodeConfig config) {

@@ -11,10 +11,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Prepares the JVM for JNA, Netty and Conscrypt, which unpack their native libraries to a file before they load them. */
+/** Prepares the JVM for JNA, Netty, Conscrypt and zstd, which unpack their native libraries to a file before they load them. */
 final class NativeLibraries {
     private static final List<String> DIRECTORY_PROPERTIES =
-            List.of("jna.tmpdir", "io.netty.native.workdir", "org.conscrypt.native.workdir");
+            List.of("jna.tmpdir", "io.netty.native.workdir", "org.conscrypt.native.workdir", "ZstdTempFolder");
     private static final long MIN_FREE_BYTES = 8 << 20;
 
     private NativeLibraries() {}

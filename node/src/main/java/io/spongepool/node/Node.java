@@ -39,6 +39,7 @@ import io.spongepool.node.storage.memory.LazyFreeStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.payload.AffinityExecutor;
+import io.spongepool.node.storage.payload.NativeChunkCodec;
 import io.spongepool.node.storage.payload.ParityProcessor;
 import io.spongepool.node.storage.payload.PayloadWorkers;
 import java.io.IOException;
@@ -119,6 +120,7 @@ final class Node {
                         new LazyFreeStore(config.getChunkBytes(), allocator, workers, core),
                         metadataLog,
                         new ParityProcessor(allocator, workers, affinity, core),
+                        new NativeChunkCodec(allocator, workers, affinity, core),
                         new ProcfsProcessMonitor(),
                         new OperatorLog()));
         admin = nodeCore.getAdminService();

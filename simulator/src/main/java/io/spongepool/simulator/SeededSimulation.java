@@ -85,6 +85,8 @@ public final class SeededSimulation {
                     new NodeInfo("n" + index, "m" + machine, "r" + machine % rackCount),
                     settings,
                     hardware));
+            nodes.get(index).codec.compressedFraction = queue.drawElement(List.of(1.0, 0.8, 0.3));
+            nodes.get(index).codec.compressionBytesPerSecond = queue.drawLogUniform(1 << 20, 1L << 36);
             nodes.get(index).info(hardware + " " + settings);
         }
         nodes.forEach(SimulatedNode::start);

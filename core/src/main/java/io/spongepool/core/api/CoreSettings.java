@@ -82,6 +82,11 @@ public interface CoreSettings {
         return 48;
     }
 
+    /** Returns whether chunks are compressed where that saves time. */
+    default boolean isCompressionEnabled() {
+        return true;
+    }
+
     /** Returns whether a tier is used only when all nearer tiers are out of space. */
     default boolean isTierOrderStrict() {
         return false;

@@ -3,6 +3,7 @@ package io.spongepool.core.log;
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.protocol.TierBytes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of the metadata log. {@code sessionNumber} is the log's short name for a session. */
 public sealed interface LogRecord {
@@ -18,8 +19,20 @@ public sealed interface LogRecord {
 
     record SessionClosed(long sessionNumber) implements LogRecord {}
 
-    /** A chunk's current state. A parity chunk has a negative index. Only stripe members have a checksum. */
-    record ChunkState(int index, int length, int checksum, Location location) {}
+    /**
+     * A chunk's current state. A parity chunk has a negative index. Only stripe members have a checksum, which covers the
+     * stored bytes. Without an encoding, those are the plaintext.
+     */
+    record ChunkState(
+            int index,
+            int length,
+            int checksum,
+            Location location,
+            @Nullable ChunkEncoding encoding) {
+        public ChunkState(int index, int length, int checksum, Location location) {
+            this(index, length, checksum, location, null);
+        }
+    }
 
     /** Creates the file if necessary, and adds or replaces up to 1,024 chunks: an append or a move. */
     record FileUpdated(long sessionNumber, long fileId, List<ChunkState> chunks, boolean sealed) implements LogRecord {}

@@ -22,6 +22,7 @@ import io.spongepool.core.owner.placement.DestinationSelector;
 import io.spongepool.core.owner.placement.PlacementState;
 import io.spongepool.core.owner.read.CopyReader;
 import io.spongepool.core.owner.read.FileReader;
+import io.spongepool.core.owner.read.RangeDecoder;
 import io.spongepool.core.owner.read.RangeFetcher;
 import io.spongepool.core.owner.read.ReadCache;
 import io.spongepool.core.owner.read.Rebuilder;
@@ -94,7 +95,6 @@ public final class Owner {
         flusher = new StagingFlusher(
                 context,
                 ledger,
-                cleanCopies,
                 workingSet,
                 mover,
                 new PlacementState(context, capacity, ledger, cleanCopies, selector, mover::countWaitingPlacements),
@@ -103,11 +103,11 @@ public final class Owner {
         appends = new AppendQueue(context, ledger, flusher, new TotalQuota(context, sessions), progress);
         cache = new ReadCache(context.settings.getReadBufferBytes());
         CopyReader copyReader = new CopyReader(context, holders, identity, ledger, cleanCopies);
-        Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, cache);
+        Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader);
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);
         relocator = new Relocator(context, ledger, selector, sweep, fetcher, mover, progress);
         repairer = new Repairer(context, holders, ledger, rebuilder, relocator);
-        reader = new FileReader(context, cache, fetcher, repairer::onRangeRead);
+        reader = new FileReader(context, cache, new RangeDecoder(context, identity, fetcher, repairer::onRangeRead));
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);
         capacity.getWriteQueue().setProgressListener(() -> {

@@ -128,6 +128,7 @@ final class OwnerRecovery {
                 ? file.getChunks().get(state.index())
                 : file.getParityChunks().computeIfAbsent(state.index(), index -> new Chunk(file, index));
         chunk.setChecksum(state.checksum());
+        chunk.setEncoding(state.encoding());
         chunk.update(state.length(), state.location());
         return chunk;
     }

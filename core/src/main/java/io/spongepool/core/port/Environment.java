@@ -19,5 +19,6 @@ public record Environment(
         DiscardableStore cleanCopies,
         MetadataLog metadataLog,
         PayloadProcessor processor,
+        ChunkCodec codec,
         ProcessMonitor processMonitor,
         EventLog eventLog) {}

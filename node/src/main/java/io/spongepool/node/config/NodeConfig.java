@@ -189,6 +189,11 @@ public final class NodeConfig implements CoreSettings {
     }
 
     @Override
+    public boolean isCompressionEnabled() {
+        return get(Settings.NETWORK_COMPRESSION);
+    }
+
+    @Override
     public long getSessionMemoryQuotaBytes() {
         return sessionMemoryQuotaBytes;
     }

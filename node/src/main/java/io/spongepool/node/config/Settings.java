@@ -209,7 +209,7 @@ public final class Settings {
     public static final Setting<Long> NETWORK_RECEIVE_RATE =
             defineSetting("network.receive-rate", NONE, RATE, "The cap on traffic from other nodes.");
     public static final Setting<Boolean> NETWORK_COMPRESSION = defineSetting(
-            "network.compression", "true", BOOLEAN, "Compress chunks in transit with LZ4 while that saves time.");
+            "network.compression", "true", BOOLEAN, "Store and send chunks compressed where that saves time.");
     public static final Setting<Boolean> TLS_ENABLED = defineSetting(
             "tls.enabled",
             "true",

@@ -23,7 +23,8 @@ final class LogFile implements AutoCloseable {
     static final int COMMIT_OFFSET = 16;
 
     private static final int MAGIC = 0x53504d4c; // "SPML"
-    private static final int VERSION = 1;
+    private static final int MIN_VERSION = 1;
+    private static final int VERSION = 2;
     private static final int VERSION_OFFSET = 4;
     private static final int GENERATION_OFFSET = 8;
 
@@ -70,23 +71,20 @@ final class LogFile implements AutoCloseable {
         }
         length = isCommitted() ? bytes.getInt(COMMIT_OFFSET) : HEADER_BYTES;
         boolean lengthValid = length >= HEADER_BYTES && length <= capacity;
-        if (lengthValid) {
-            computeChecksum();
-        }
-        boolean checksumValid = lengthValid && bytes.getLong(COMMIT_OFFSET) == getCommitWord();
         int version = bytes.getInt(VERSION_OFFSET);
-        // A checksum that is valid for VERSION proves that only the version field is damaged.
-        if (version > VERSION && !checksumValid) {
+        int checksumVersion = lengthValid && isCommitted() ? findChecksumVersion() : 0;
+        // A checksum that is valid for another version proves that only the version field is damaged.
+        if (version > VERSION && checksumVersion == 0) {
             throw new UnsupportedLogVersionException(path, version, VERSION);
         }
-        if (version != VERSION) {
+        if (version < MIN_VERSION || (checksumVersion != 0 && version != checksumVersion)) {
             throw new CorruptLogException(path, "the version field has the corrupt value " + version);
         }
         if (!lengthValid) {
             throw new CorruptLogException(
                     path, "the committed length " + length + " is outside the file's " + capacity + " bytes");
         }
-        if (isCommitted() && !checksumValid) {
+        if (isCommitted() && checksumVersion == 0) {
             throw new CorruptLogException(path, "the checksum of its " + length + " bytes does not match");
         }
     }
@@ -158,8 +156,8 @@ final class LogFile implements AutoCloseable {
 
     /** Commits the records that were written to a standby file. */
     void commitGeneration(long generation) {
-        file.runWrite(() -> bytes.putLong(GENERATION_OFFSET, generation));
-        computeChecksum();
+        file.runWrite(() -> bytes.putInt(VERSION_OFFSET, VERSION).putLong(GENERATION_OFFSET, generation));
+        computeChecksum(VERSION);
         file.runWrite(() -> LONG_VIEW.setVolatile(bytes, COMMIT_OFFSET, getCommitWord()));
     }
 
@@ -168,11 +166,22 @@ final class LogFile implements AutoCloseable {
         file.close();
     }
 
-    private void computeChecksum() {
+    /** Returns the version for which the committed checksum is valid, or 0. */
+    private int findChecksumVersion() {
+        for (int version = VERSION; version >= MIN_VERSION; version--) {
+            computeChecksum(version);
+            if (bytes.getLong(COMMIT_OFFSET) == getCommitWord()) {
+                return version;
+            }
+        }
+        return 0;
+    }
+
+    private void computeChecksum(int version) {
         checksum.reset();
         checksum.update(ByteBuffer.allocate(COMMIT_OFFSET)
                 .putInt(MAGIC)
-                .putInt(VERSION)
+                .putInt(version)
                 .putLong(getGeneration())
                 .flip());
         checksum.update(getRecords());

@@ -34,7 +34,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private static final int BASE_MARGIN_BYTES = 256 << 10;
 
     /** The longest record that places one staged chunk: a stripe of that chunk and its parity. */
-    private static final int PLACEMENT_RECORD_BYTES = 64;
+    private static final int PLACEMENT_RECORD_BYTES = 96;
 
     private static final int MIN_INTERVAL_BYTES = 128 << 10;
     private static final int INITIAL_CAPACITY_BYTES = 2 * MIN_INTERVAL_BYTES + BASE_MARGIN_BYTES;

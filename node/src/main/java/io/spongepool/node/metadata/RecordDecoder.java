@@ -2,6 +2,7 @@ package io.spongepool.node.metadata;
 
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.log.ChunkEncoding;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.message.NodeInfo;
@@ -79,16 +80,43 @@ final class RecordDecoder {
         int count = readBounded("chunk count", input.remaining());
         List<LogRecord.ChunkState> chunks = new ArrayList<>();
         while (chunks.size() < count) {
-            int tag = input.get();
+            int tag = Byte.toUnsignedInt(input.get());
             Location location = readLocation(tag);
             int zigzagIndex = readBounded("chunk index", 0xffffffffL);
+            int length = readChunkLength();
             chunks.add(new LogRecord.ChunkState(
                     (zigzagIndex >>> 1) ^ -(zigzagIndex & 1),
-                    readChunkLength(),
+                    length,
                     (tag & RecordTags.HAS_CHECKSUM) != 0 ? input.getInt() : 0,
-                    location));
+                    location,
+                    (tag & RecordTags.HAS_ENCODING) != 0 ? readEncoding(length) : null));
         }
         return chunks;
+    }
+
+    private ChunkEncoding readEncoding(int plainLength) throws CorruptLogException {
+        int flags = input.get();
+        int blockBytes = 1 << (flags & RecordTags.BLOCK_SHIFT_MASK);
+        if (blockBytes < ChunkEncoding.MIN_BLOCK_BYTES || blockBytes > CoreSettings.MAX_CHUNK_BYTES) {
+            throw createException("invalid block size " + blockBytes);
+        }
+        int blockCount = ChunkEncoding.countBlocks(plainLength, blockBytes);
+        int[] endOffsets = ChunkEncoding.UNCOMPRESSED;
+        if ((flags & RecordTags.COMPRESSED) != 0) {
+            endOffsets = new int[blockCount];
+            int offset = 0;
+            for (int index = 0; index < blockCount; index++) {
+                offset += readBounded("block length", Math.min(blockBytes, plainLength - index * blockBytes));
+                endOffsets[index] = offset;
+            }
+        }
+        if ((flags & RecordTags.ENCRYPTED) == 0) {
+            return new ChunkEncoding(plainLength, blockBytes, endOffsets, 0, ChunkEncoding.UNENCRYPTED);
+        }
+        long nonce = input.getLong();
+        byte[] tags = new byte[blockCount * ChunkEncoding.TAG_BYTES];
+        input.get(tags);
+        return new ChunkEncoding(plainLength, blockBytes, endOffsets, nonce, tags);
     }
 
     private Location readLocation(int tag) throws CorruptLogException {

@@ -3,6 +3,7 @@ package io.spongepool.node.metadata;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.log.ChunkEncoding;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.message.NodeInfo;
@@ -86,12 +87,31 @@ final class RecordEncoder {
     private void writeChunks(List<LogRecord.ChunkState> chunks) {
         writeVarint(chunks.size());
         for (LogRecord.ChunkState chunk : chunks) {
-            writeLocation(chunk.location(), chunk.checksum() != 0 ? RecordTags.HAS_CHECKSUM : 0);
+            ChunkEncoding encoding = chunk.encoding();
+            writeLocation(
+                    chunk.location(),
+                    (chunk.checksum() != 0 ? RecordTags.HAS_CHECKSUM : 0)
+                            | (encoding != null ? RecordTags.HAS_ENCODING : 0));
             writeVarint(Integer.toUnsignedLong((chunk.index() << 1) ^ (chunk.index() >> 31)));
             writeVarint(chunk.length());
             if (chunk.checksum() != 0) {
                 output.writeInt(chunk.checksum());
             }
+            if (encoding != null) {
+                writeEncoding(encoding);
+            }
+        }
+    }
+
+    private void writeEncoding(ChunkEncoding encoding) {
+        output.writeByte(Integer.numberOfTrailingZeros(encoding.getBlockBytes())
+                | (encoding.isCompressed() ? RecordTags.COMPRESSED : 0)
+                | (encoding.isEncrypted() ? RecordTags.ENCRYPTED : 0));
+        for (int index = 0; encoding.isCompressed() && index < encoding.getBlockCount(); index++) {
+            writeVarint(encoding.getStoredOffset(index + 1) - encoding.getStoredOffset(index));
+        }
+        if (encoding.isEncrypted()) {
+            output.writeLong(encoding.getNonce()).writeBytes(encoding.getTags());
         }
     }
 

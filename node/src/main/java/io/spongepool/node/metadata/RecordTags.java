@@ -1,6 +1,6 @@
 package io.spongepool.node.metadata;
 
-/** The type bytes of format version 1, as docs/storage-format.md lists them. A value never changes its meaning. */
+/** The type bytes of format versions 1 and 2, as docs/storage-format.md lists them. A value never changes its meaning. */
 final class RecordTags {
     static final int STARTED = 1;
     static final int LENDING_CHANGED = 2;
@@ -23,7 +23,15 @@ final class RecordTags {
     /** Release 0.1.0 set this flag. It is ignored. */
     static final int OWNER_BACKED = 0x40;
 
-    static final int CHUNK_FLAGS = HAS_CHECKSUM | IN_MEMORY | OWNER_BACKED;
+    /** Since version 2. */
+    static final int HAS_ENCODING = 0x80;
+
+    static final int CHUNK_FLAGS = HAS_CHECKSUM | IN_MEMORY | OWNER_BACKED | HAS_ENCODING;
+
+    // The first byte of an encoding is the logarithm of its block size and these flags.
+    static final int BLOCK_SHIFT_MASK = 0x1f;
+    static final int COMPRESSED = 0x20;
+    static final int ENCRYPTED = 0x40;
 
     private RecordTags() {}
 }

@@ -25,12 +25,11 @@ final class FrameWriter {
     private final PeerContext context;
     private final Channel channel;
     private final SendQueue queue;
-    private final AdaptiveCompressor compressor;
+
     private @Nullable ByteBuf unsentPayload;
     private @Nullable ChannelPromise pendingGoodbye;
     private boolean suspended;
-    private boolean waitingForLink;
-    private long waitStartNanos;
+
     private int stalledSeconds;
     private int version = Preamble.MAX_VERSION;
 
@@ -38,7 +37,6 @@ final class FrameWriter {
         this.context = context;
         this.channel = channel;
         this.queue = queue;
-        this.compressor = new AdaptiveCompressor(context.allocator);
     }
 
     void writeHello() {
@@ -74,25 +72,20 @@ final class FrameWriter {
             return;
         }
         stalledSeconds = 0;
-        if (waitingForLink && context.settings.compression()) {
-            compressor.recordLinkWait(System.nanoTime() - waitStartNanos);
-        }
+
         try {
-            long delayNanos = writeTurn();
-            waitingForLink = delayNanos > 0 || !channel.isWritable();
-            waitStartNanos = System.nanoTime();
+            writeTurn();
         } catch (RuntimeException | Error e) {
             // A partially written frame would corrupt the stream.
             channel.pipeline().fireExceptionCaught(e);
         }
     }
 
-    /** Returns the delay that the rate cap imposed, in nanoseconds. */
-    private long writeTurn() {
+    private void writeTurn() {
         int sliceBytes = context.sendLimiter.getTransferBytes();
         int turnBytes = 0;
         int flushedBytes = 0;
-        long delayNanos = 0;
+
         while (true) {
             ByteBuf output = unsentPayload == null ? takeBatch(sliceBytes / 2) : takeSlice(unsentPayload, sliceBytes);
             if (output == null) {
@@ -100,7 +93,7 @@ final class FrameWriter {
                 break;
             }
             turnBytes += output.readableBytes();
-            delayNanos = context.sendLimiter.consumeBytes(output.readableBytes());
+            long delayNanos = context.sendLimiter.consumeBytes(output.readableBytes());
             channel.write(countBytes(output));
             if (delayNanos > 0 || turnBytes >= MAX_TURN_BYTES) {
                 suspended = true;
@@ -115,7 +108,6 @@ final class FrameWriter {
             }
         }
         channel.flush();
-        return delayNanos;
     }
 
     private void resumeWriting() {
@@ -138,10 +130,7 @@ final class FrameWriter {
         List<Frame> frames = new ArrayList<>();
         try {
             int length = 0;
-            for (Frame queued = pollFrame(); queued != null; queued = length < minBytes ? pollFrame() : null) {
-                int originalBytes = queued.getLength();
-                Frame frame = compressor.compressIfProfitable(queued);
-                context.getCounter(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL).add(originalBytes - frame.getLength());
+            for (Frame frame = pollFrame(); frame != null; frame = length < minBytes ? pollFrame() : null) {
                 frames.add(frame);
                 length += frame.getLength();
                 if (frame.payload().readableBytes() > MAX_COPIED_PAYLOAD_BYTES) {

@@ -12,7 +12,7 @@ import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.slf4j.LoggerFactory;
 
-/** Converts payloads to and from LZ4 blocks. The native library loads on first use. */
+/** Decompresses the payloads that nodes of protocol versions 1 and 2 send as LZ4 blocks. The native library loads on first use. */
 final class Lz4Codec {
     private static final LZ4Factory LZ4 = loadLibrary();
 
@@ -32,27 +32,6 @@ final class Lz4Codec {
             LoggerFactory.getLogger(Lz4Codec.class).warn("Cannot delete the extracted LZ4 library: {}", e.toString());
         }
         return factory;
-    }
-
-    /** Borrows {@code frame} and returns a new frame, which may be longer. */
-    static Frame compressFrame(Frame frame, ByteBufAllocator allocator) {
-        int length = frame.payload().readableBytes();
-        int capacity = LZ4.fastCompressor().maxCompressedLength(length);
-        ByteBuf source = retainContiguous(frame.payload(), allocator);
-        try {
-            ByteBuf target = allocator.directBuffer(capacity);
-            target.writerIndex(LZ4.fastCompressor()
-                    .compress(
-                            source.nioBuffer().slice(),
-                            0,
-                            length,
-                            target.nioBuffer(0, capacity).slice(),
-                            0,
-                            capacity));
-            return new Frame(frame.type(), frame.body().retain(), target, length);
-        } finally {
-            source.release();
-        }
     }
 
     /** Takes ownership of {@code frame}, also on failure, and returns a new frame. */

@@ -11,15 +11,13 @@ import java.util.List;
  * @param threadCount the number of event loops
  * @param sendBytesPerSecond the cap on all connections together, or 0 for none
  * @param receiveBytesPerSecond the cap on all connections together, or 0 for none
- * @param compression whether a link-bound connection may compress the payloads that it sends
  */
 public record PeerSettings(
         InetSocketAddress bindAddress,
         List<String> seeds,
         int threadCount,
         long sendBytesPerSecond,
-        long receiveBytesPerSecond,
-        boolean compression) {
+        long receiveBytesPerSecond) {
     /** A fraction of what one thread encrypts and sends. */
     private static final long LINK_BYTES_PER_SECOND_PER_THREAD = 160_000_000;
 

@@ -6,6 +6,7 @@ import static io.spongepool.node.metadata.SampleRecords.readLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spongepool.core.log.ChunkEncoding;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.message.NodeInfo;
@@ -60,6 +61,29 @@ class MappedMetadataLogTest {
         }
 
         assertThat(readLog(directory)).isEqualTo(ALL_TYPES);
+    }
+
+    @Test
+    void replaysEncodings() throws IOException {
+        byte[] tags = new byte[3 * ChunkEncoding.TAG_BYTES];
+        Arrays.fill(tags, 20, 40, (byte) -3);
+        int[] endOffsets = {100, 4196, 4200};
+        LogRecord record = new LogRecord.FileUpdated(
+                1,
+                2,
+                Stream.of(
+                                new ChunkEncoding(9000, 4096, endOffsets, 0, ChunkEncoding.UNENCRYPTED),
+                                new ChunkEncoding(9000, 4096, ChunkEncoding.UNCOMPRESSED, 1L << 60, tags),
+                                new ChunkEncoding(9000, 4096, endOffsets, 7, tags))
+                        .map(encoding ->
+                                new LogRecord.ChunkState(0, 9000, 5, new Location.LocalDisk(3, true), encoding))
+                        .toList(),
+                true);
+        try (MappedMetadataLog log = openLog(directory)) {
+            log.append(record);
+        }
+
+        assertThat(readLog(directory)).containsExactly(record);
     }
 
     @Test
@@ -174,8 +198,8 @@ class MappedMetadataLogTest {
 
         Files.write(file, Arrays.copyOf(bytes, 50));
         assertThatThrownBy(() -> readLog(directory)).hasMessageContaining("outside the file's 50 bytes");
-        Files.write(file, ByteBuffer.wrap(bytes).putInt(4, 2).putInt(20, 0).array());
-        assertThatThrownBy(() -> readLog(directory)).hasMessageContaining("format version 2");
+        Files.write(file, ByteBuffer.wrap(bytes).putInt(4, 3).putInt(20, 0).array());
+        assertThatThrownBy(() -> readLog(directory)).hasMessageContaining("format version 3");
         Files.delete(file);
         assertThatThrownBy(() -> readLog(directory)).hasMessageContainingAll(file.toString(), "is missing");
     }
@@ -204,8 +228,10 @@ class MappedMetadataLogTest {
     void placesFullStagingOfSmallestChunksOnFullTmpfs() throws IOException {
         int stagingBytes = 128 << 20;
         Location remote = new Location.Remote(new NodeInfo("worker:7420", "worker", "/rack"), 1L << 50, true);
-        List<LogRecord.ChunkState> members =
-                List.of(new LogRecord.ChunkState(0, 4096, -1, remote), new LogRecord.ChunkState(-1, 4096, -1, remote));
+        List<LogRecord.ChunkState> members = List.of(
+                new LogRecord.ChunkState(
+                        0, 4096, -1, remote, new ChunkEncoding(4096, 4096, new int[] {4000}, -1, new byte[16])),
+                new LogRecord.ChunkState(-1, 4096, -1, remote));
         try (TestMount mount = TestMount.mountTmpfs(directory, 32 << 20);
                 MappedMetadataLog log =
                         MappedMetadataLog.open(new MemoryDirectory(directory, List::of), stagingBytes)) {

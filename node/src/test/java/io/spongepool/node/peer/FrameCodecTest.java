@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,9 +75,7 @@ class FrameCodecTest {
         Frame frame = Frame.encodeMessage(createPut(ALLOCATOR, content));
         List<byte[]> actual = new ArrayList<>();
         decodeStream(
-                encodeStream(Lz4Codec.compressFrame(frame, ALLOCATOR), frame),
-                readBytes,
-                message -> actual.add(consumePayload(message)));
+                encodeStream(compressFrame(frame), frame), readBytes, message -> actual.add(consumePayload(message)));
         assertThat(actual).containsExactly(content, content);
     }
 
@@ -157,13 +156,20 @@ class FrameCodecTest {
 
     static List<byte[]> createSeedStreams() {
         Frame text = Frame.encodeMessage(createPut(ALLOCATOR, TestMessages.createTextRows(500)));
-        return Stream.concat(encodeAllTypes(), Stream.of(Lz4Codec.compressFrame(text, ALLOCATOR), text))
+        return Stream.concat(encodeAllTypes(), Stream.of(compressFrame(text), text))
                 .map(TestMessages::encodeStream)
                 .toList();
     }
 
     private static Stream<Frame> encodeAllTypes() {
         return TestMessages.createAllTypes(ALLOCATOR).stream().map(Frame::encodeMessage);
+    }
+
+    /** Returns the borrowed {@code frame} as a node of version 1 or 2 sends it over a slow link. */
+    private static Frame compressFrame(Frame frame) {
+        byte[] payload = ByteBufUtil.getBytes(frame.payload());
+        byte[] block = LZ4Factory.safeInstance().fastCompressor().compress(payload);
+        return new Frame(frame.type(), frame.body().retain(), Unpooled.wrappedBuffer(block), payload.length);
     }
 
     private static Frame createZeroFrame(FrameType type, int bodyBytes, int payloadBytes, int uncompressedBytes) {

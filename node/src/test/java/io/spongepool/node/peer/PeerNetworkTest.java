@@ -250,7 +250,7 @@ class PeerNetworkTest {
 
     @Test
     void answersEveryGetWhenTheQueueOverflows() throws Exception {
-        TestPeer holder = startPeer(TestPeer.createSettings(64 << 20, 0, false), credentials);
+        TestPeer holder = startPeer(TestPeer.createSettings(64 << 20, 0), credentials);
         TestPeer owner = startPeer(credentials);
         Payload payload = TestMessages.createPayload(allocator, new byte[4 << 20]);
         for (int index = 0; index < 200; index++) {
@@ -285,7 +285,7 @@ class PeerNetworkTest {
 
     @Test
     void receivesFromMoreWritersThanTheBudgetAdmits() throws Exception {
-        TestPeer holder = startPeer(TestPeer.createSettings(0, 200 << 20, true), credentials);
+        TestPeer holder = startPeer(TestPeer.createSettings(0, 200 << 20), credentials);
         byte[] content = createRandomBytes(4 << 20, 1);
         AtomicInteger verifiedCount = new AtomicInteger();
         holder.handler =
@@ -301,8 +301,8 @@ class PeerNetworkTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void enforcesRateCap(boolean capSender) throws Exception {
-        TestPeer owner = startPeer(TestPeer.createSettings(capSender ? 4 << 20 : 0, 0, true), credentials);
-        TestPeer holder = startPeer(TestPeer.createSettings(0, capSender ? 0 : 4 << 20, true), credentials);
+        TestPeer owner = startPeer(TestPeer.createSettings(capSender ? 4 << 20 : 0, 0), credentials);
+        TestPeer holder = startPeer(TestPeer.createSettings(0, capSender ? 0 : 4 << 20), credentials);
         assertDelivery(owner, holder);
         long startNanos = System.nanoTime();
         owner.sendTo(holder, createPut(allocator, createRandomBytes(4 << 20, 1)));
@@ -310,24 +310,8 @@ class PeerNetworkTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(900));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void compressesOnlyCompressibleDataOnSlowLink(boolean compressible) throws Exception {
-        TestPeer owner = startPeer(TestPeer.createSettings(1 << 20, 0, true), credentials);
-        TestPeer holder = startPeer(credentials);
-        byte[] content = compressible ? TestMessages.createTextRows(100_000) : createRandomBytes(100_000, 1);
-        for (int index = 0; index < 8; index++) {
-            owner.sendTo(holder, createPut(allocator, content));
-        }
-        for (int index = 0; index < 8; index++) {
-            assertThat(consumePayload(holder.takeDelivery().message())).isEqualTo(content);
-        }
-        assertThat(owner.getMetric(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL) > 0)
-                .isEqualTo(compressible);
-    }
-
     private TestPeer startPeer(Credentials peerCredentials) throws IOException {
-        return startPeer(TestPeer.createSettings(0, 0, true), peerCredentials);
+        return startPeer(TestPeer.createSettings(0, 0), peerCredentials);
     }
 
     private TestPeer startPeer(PeerSettings settings, Credentials peerCredentials) throws IOException {

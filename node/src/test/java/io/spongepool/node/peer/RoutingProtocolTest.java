@@ -45,7 +45,7 @@ class RoutingProtocolTest {
 
     @BeforeEach
     void startSeed() throws IOException {
-        port = TestPeer.createSettings(0, 0, false).bindAddress().getPort();
+        port = TestPeer.createSettings(0, 0).bindAddress().getPort();
         seedAlias = "localhost:" + port;
         seed = startPeer("127.0.0.1", "127.0.0.1");
     }
@@ -100,7 +100,7 @@ class RoutingProtocolTest {
         String seedAddress = "127.0.0.2:" + port;
         TestPeer owner = new TestPeer(
                 "127.0.0.3:" + port,
-                new PeerSettings(new InetSocketAddress("127.0.0.3", port), List.of(seedAddress), 1, 0, 0, false),
+                new PeerSettings(new InetSocketAddress("127.0.0.3", port), List.of(seedAddress), 1, 0, 0),
                 null,
                 allocator);
         resources.add(owner);
@@ -151,8 +151,7 @@ class RoutingProtocolTest {
     @Test
     void duplicateOfTheOnlySeedFindsTheOriginal() throws Exception {
         String address = seed.node.address();
-        PeerSettings settings =
-                new PeerSettings(new InetSocketAddress("127.0.0.3", port), List.of(address), 1, 0, 0, false);
+        PeerSettings settings = new PeerSettings(new InetSocketAddress("127.0.0.3", port), List.of(address), 1, 0, 0);
         CompletableFuture<String> conflict = new CompletableFuture<>();
         PeerNetwork duplicate = PeerNetwork.bind(seed.node, settings, null, allocator, seed.core);
         resources.add(0, duplicate);
@@ -180,7 +179,7 @@ class RoutingProtocolTest {
     @Test
     void reportsThatPeersCannotConnect() throws Exception {
         TestPeer reachable = connectToSeed(startPeer("127.0.0.2", "127.0.0.2"));
-        int closedPort = TestPeer.createSettings(0, 0, false).bindAddress().getPort();
+        int closedPort = TestPeer.createSettings(0, 0).bindAddress().getPort();
         TestPeer unreachable =
                 connectToSeed(startPeer("127.0.0.3:" + closedPort, new InetSocketAddress("127.0.0.3", port)));
         waitUntil(() -> unreachable.network.findReachabilityProblem().isPresent());
@@ -246,8 +245,8 @@ class RoutingProtocolTest {
     }
 
     private TestPeer startPeer(String address, InetSocketAddress bindAddress) throws IOException {
-        TestPeer peer = new TestPeer(
-                address, new PeerSettings(bindAddress, List.of(seedAlias), 1, 0, 0, false), null, allocator);
+        TestPeer peer =
+                new TestPeer(address, new PeerSettings(bindAddress, List.of(seedAlias), 1, 0, 0), null, allocator);
         resources.add(peer);
         return peer;
     }

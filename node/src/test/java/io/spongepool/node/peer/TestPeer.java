@@ -45,15 +45,10 @@ final class TestPeer implements PeerListener, AutoCloseable {
         network.start(this);
     }
 
-    static PeerSettings createSettings(long sendRate, long receiveRate, boolean compression) throws IOException {
+    static PeerSettings createSettings(long sendRate, long receiveRate) throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return new PeerSettings(
-                    (InetSocketAddress) socket.getLocalSocketAddress(),
-                    List.of(),
-                    4,
-                    sendRate,
-                    receiveRate,
-                    compression);
+                    (InetSocketAddress) socket.getLocalSocketAddress(), List.of(), 4, sendRate, receiveRate);
         }
     }
 

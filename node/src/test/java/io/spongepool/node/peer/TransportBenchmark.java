@@ -2,7 +2,6 @@ package io.spongepool.node.peer;
 
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.message.PeerMessage;
-import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
 import io.spongepool.node.security.CredentialFiles;
 import io.spongepool.node.security.Credentials;
@@ -12,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Measures the transport alone: an owner alternates puts and gets to holders in the same JVM. System properties: {@code
- * tls} (a credential directory), {@code holders}, {@code chunk}, {@code window}, {@code text}, {@code compression}.
+ * tls} (a credential directory), {@code holders}, {@code chunk}, {@code window}.
  */
 public final class TransportBenchmark {
     private static final int SOURCE_BYTES = 256 << 20;
@@ -31,14 +30,9 @@ public final class TransportBenchmark {
             credentials = Credentials.load(directory);
         }
         NodeAllocator allocator = new NodeAllocator();
-        Payload source = TestMessages.createPayload(
-                allocator,
-                Boolean.getBoolean("text")
-                        ? TestMessages.createTextRows(SOURCE_BYTES)
-                        : TestMessages.createRandomBytes(SOURCE_BYTES, 1));
-        boolean compression = Boolean.parseBoolean(System.getProperty("compression", "true"));
+        Payload source = TestMessages.createPayload(allocator, TestMessages.createRandomBytes(SOURCE_BYTES, 1));
         LongAdder roundTripBytes = new LongAdder();
-        TestPeer owner = new TestPeer(TestPeer.createSettings(0, 0, compression), credentials, allocator);
+        TestPeer owner = new TestPeer(TestPeer.createSettings(0, 0), credentials, allocator);
         owner.handler = (sender, message) -> {
             if (message instanceof PeerMessage.GetReply reply) {
                 roundTripBytes.add(reply.data().length());
@@ -46,7 +40,7 @@ public final class TransportBenchmark {
             owner.network.send(sender.address(), createNextMessage(message, source));
         };
         for (int index = 0; index < Integer.getInteger("holders", 12); index++) {
-            TestPeer holder = new TestPeer(TestPeer.createSettings(0, 0, compression), credentials, allocator);
+            TestPeer holder = new TestPeer(TestPeer.createSettings(0, 0), credentials, allocator);
             holder.handler = (sender, message) -> holder.sendTo(owner, createNextMessage(message, source));
             for (int request = 0; request < Integer.getInteger("window", 8); request++) {
                 owner.sendTo(holder, TestMessages.createPut(sliceChunk(source)));
@@ -59,10 +53,9 @@ public final class TransportBenchmark {
         Thread.sleep(PHASE_SECONDS * 1000L);
         double gibibytes = roundTripBytes.sum() / (double) (1 << 30);
         System.out.printf(
-                "%.3f GiB/s each way, %.2f core-s/GiB, %d MiB saved, %d disconnects%n",
+                "%.3f GiB/s each way, %.2f core-s/GiB,  %d disconnects%n",
                 gibibytes * 1e9 / (System.nanoTime() - startNanos),
                 (getCpuSeconds() - startCpuSeconds) / gibibytes,
-                owner.getMetric(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL) >> 20,
                 owner.disconnects.size());
     }
 

@@ -44,6 +44,7 @@ public final class SimulatedNode implements EventLog {
 
     public final SimulatedDisk disk;
     public final SimulatedCleanCopies cleanCopies = new SimulatedCleanCopies(this);
+    public final SimulatedCodec codec = new SimulatedCodec(this);
     public final SimulatedLog log;
     final StorageAudit audit = new StorageAudit(this);
     public final Traffic traffic = new Traffic();
@@ -110,6 +111,7 @@ public final class SimulatedNode implements EventLog {
                         cleanCopies,
                         log,
                         process,
+                        codec,
                         (processId, startTime) -> tasks.containsKey(processId),
                         this));
         core.start();

@@ -7,7 +7,7 @@ import java.util.zip.CRC32;
 
 /**
  * The bytes of a test file as a function of task, file and offset, so that stale, shifted or foreign data differs from
- * them. Every fourth file is compressible, to exercise the compression between nodes.
+ * them. Every fourth file is compressible, to exercise compressed chunks.
  */
 final class FileContent {
     private static final int BUFFER_BYTES = 64 << 10;

@@ -46,7 +46,13 @@ class StoredFormatFixture {
         for (int index = 0; index < NODE_COUNT; index++) {
             builder.commandPrefix(
                     index,
-                    List.of("unshare", "-m", "sh", "-ec", script, System.getProperty("previous.home") + "/bin/spongepool"));
+                    List.of(
+                            "unshare",
+                            "-m",
+                            "sh",
+                            "-ec",
+                            script,
+                            System.getProperty("previous.home") + "/bin/spongepool"));
         }
         Path archive = Path.of("src/test/resources/formats", System.getProperty("release") + ".zip");
         try (LocalCluster cluster = builder.start();
@@ -135,7 +141,14 @@ class StoredFormatFixture {
         boolean sealOnly = seal && fileId == OPEN_FILE_ID;
         int bodyLength = sealOnly ? 0 : length;
         connection.sendHeader(new FrameHeader(
-                MessageType.APPEND, seal ? FrameHeader.SEAL : 0, bodyLength, 1, fileId, length - bodyLength, bodyLength, 0));
+                MessageType.APPEND,
+                seal ? FrameHeader.SEAL : 0,
+                bodyLength,
+                1,
+                fileId,
+                length - bodyLength,
+                bodyLength,
+                0));
         connection.sendBytes(createContent(fileId).limit(bodyLength));
         connection.expectSuccess();
     }

@@ -36,10 +36,9 @@ class CleanCopyFaultTest extends FaultTestBase {
     @Test
     void readsDiskAfterBitsFlipInCopies() throws Exception {
         startWithCleanCopies(createBuilder());
-        PayloadCorruptor corruptor = new PayloadCorruptor(ownerLoad.name() + ".0", ownerLoad.name() + ".1");
         LocalNode node = cluster.getNode(LENDER);
         node.pause();
-        int flipCount = corruptor.corruptAnonymousMemory(node);
+        int flipCount = PayloadCorruptor.corruptCleanCopies(node);
         node.resume();
         assertThat(flipCount).isPositive();
         readRemainingCopies();

@@ -3,49 +3,27 @@ package io.spongepool.systemtests.history;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** Flips bits in the tasks' bytes in a paused node's files or memory. It finds them by content, not by format. */
+/** Flips bits at regular offsets of the chunks in a paused node's files or memory, and skips free space. */
 final class PayloadCorruptor {
-    private static final int FILE_COUNT = 64;
-    private static final long FILE_BYTES = 32 << 20;
-    private static final int MARKER_INTERVAL_BYTES = 512 << 10;
-    private static final int FILTER_MASK = (1 << 22) - 1;
-    private static final Pattern ANONYMOUS_MAPPING =
-            Pattern.compile("(?m)^(\\w+)-(\\w+) rw-p \\w+ 00:00 0 *\\n(?:.*\\n){3}Rss: +[1-9]");
+    private static final int FIRST_OFFSET = 1000;
+    private static final int INTERVAL_BYTES = 128 << 10;
+    /** The arenas of clean copies are the anonymous mappings without core dumps and huge pages. */
+    private static final Pattern CLEAN_COPY_MAPPING =
+            Pattern.compile("(?m)^(\\w+)-(\\w+) rw-p \\w+ 00:00 0 *\\n(?:[A-Z]\\w+:.*\\n)*?VmFlags:(?=.* dd)(?=.* nh)");
 
-    /** The 8-byte values at regular offsets of the tasks' first files. */
-    private final Set<Long> markers = new HashSet<>();
+    private PayloadCorruptor() {}
 
-    private final BitSet markerFilter = new BitSet();
-    private final ByteBuffer buffer = ByteBuffer.allocate(1 << 20);
-
-    PayloadCorruptor(String... taskNames) {
-        for (String taskName : taskNames) {
-            for (int fileIndex = 1; fileIndex <= FILE_COUNT; fileIndex++) {
-                FileContent content = new FileContent(taskName, fileIndex);
-                for (long offset = 1000; offset < FILE_BYTES; offset += MARKER_INTERVAL_BYTES) {
-                    content.fillBuffer(buffer.array(), offset, Long.BYTES);
-                    markers.add(buffer.getLong(0));
-                    markerFilter.set((int) buffer.getLong(0) & FILTER_MASK);
-                }
-            }
-        }
-    }
-
-    /** Returns the number of flipped bits. */
-    int corruptFiles(Path directory) throws IOException {
+    /** Corrupts the chunk files or the staging segments in {@code directory}. Returns the number of flipped bits. */
+    static int corruptFiles(Path directory) throws IOException {
         int flipCount = 0;
-        try (Stream<Path> paths = Files.list(directory)) {
-            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "{chunks,segment}-*")) {
+            for (Path path : paths) {
                 flipCount += corruptRange(path, 0, Files.size(path));
             }
         }
@@ -53,10 +31,10 @@ final class PayloadCorruptor {
     }
 
     /** Returns the number of flipped bits. */
-    int corruptAnonymousMemory(LocalNode node) throws IOException {
+    static int corruptCleanCopies(LocalNode node) throws IOException {
         Path process = Path.of("/proc", String.valueOf(node.getProcessId()));
         int flipCount = 0;
-        Matcher mapping = ANONYMOUS_MAPPING.matcher(Files.readString(process.resolve("smaps")));
+        Matcher mapping = CLEAN_COPY_MAPPING.matcher(Files.readString(process.resolve("smaps")));
         while (mapping.find()) {
             flipCount += corruptRange(
                     process.resolve("mem"), Long.parseLong(mapping.group(1), 16), Long.parseLong(mapping.group(2), 16));
@@ -64,20 +42,16 @@ final class PayloadCorruptor {
         return flipCount;
     }
 
-    private int corruptRange(Path path, long startOffset, long endOffset) throws IOException {
+    private static int corruptRange(Path path, long startOffset, long endOffset) throws IOException {
         int flipCount = 0;
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            for (long offset = startOffset; offset < endOffset; offset += buffer.capacity()) {
-                int length = (int) Math.min(buffer.capacity(), endOffset - offset);
+            for (long offset = startOffset + FIRST_OFFSET; offset + Long.BYTES <= endOffset; offset += INTERVAL_BYTES) {
                 file.seek(offset);
-                file.readFully(buffer.array(), 0, length);
-                for (int index = 0; index + Long.BYTES <= length; index++) {
-                    long value = buffer.getLong(index);
-                    if (markerFilter.get((int) value & FILTER_MASK) && markers.contains(value)) {
-                        file.seek(offset + index);
-                        file.write(buffer.get(index) ^ 1);
-                        flipCount++;
-                    }
+                long value = file.readLong();
+                if (value != 0) {
+                    file.seek(offset);
+                    file.writeLong(value ^ 1);
+                    flipCount++;
                 }
             }
         }

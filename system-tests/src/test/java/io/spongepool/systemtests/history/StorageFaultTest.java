@@ -175,15 +175,10 @@ class StorageFaultTest extends FaultTestBase {
         if (tier == Tier.LOCAL_DISK) {
             waitForMetric(OWNER, "STORED_LOCAL_DISK_BYTES", 4 * MIB);
         }
-        PayloadCorruptor corruptor = new PayloadCorruptor(
-                ownerLoad.name() + ".0",
-                ownerLoad.name() + ".1",
-                otherOwnerLoad.name() + ".0",
-                otherOwnerLoad.name() + ".1");
         LocalNode node = cluster.getNode(nodeIndex);
         cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
         node.pause();
-        int flipCount = corruptor.corruptFiles(node.getDiskDirectory());
+        int flipCount = PayloadCorruptor.corruptFiles(node.getDiskDirectory());
         node.resume();
         assertThat(flipCount).isPositive();
         recordMeasurement("flipped_bit_count", flipCount);

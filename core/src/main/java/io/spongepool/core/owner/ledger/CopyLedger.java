@@ -8,6 +8,7 @@ import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.owner.peer.DeleteBatcher;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
@@ -84,11 +85,19 @@ public final class CopyLedger {
 
     /** Counts a copy at {@code location}, from the start of its write. The address is not used. */
     public void reserveCopy(Chunk chunk, Location location) {
-        chargeCopy(chunk, location, 1);
+        chargeCopy(chunk, location, chunk.getSlotBytes(), 1);
     }
 
-    public void unreserveCopy(Chunk chunk, Location location) {
-        chargeCopy(chunk, location, -1);
+    public void reserveCopy(Move move, Location location) {
+        chargeCopy(move.getChunk(), location, move.getSlotBytes(), 1);
+    }
+
+    public void unreserveCopy(Move move, Location location) {
+        unreserveCopy(move.getChunk(), location, move.getSlotBytes());
+    }
+
+    private void unreserveCopy(Chunk chunk, Location location, int slotBytes) {
+        chargeCopy(chunk, location, slotBytes, -1);
         progress.request();
     }
 
@@ -103,7 +112,7 @@ public final class CopyLedger {
         }
         context.appendRecord(recordFactory.get());
         for (int index = 0; index < chunks.size(); index++) {
-            freeCopy(chunks.get(index), sources.get(index));
+            freeCopy(chunks.get(index), sources.get(index), chunks.get(index).getSlotBytes());
         }
     }
 
@@ -112,7 +121,7 @@ public final class CopyLedger {
         Location source = chunk.getLocation();
         reserveCopy(chunk, destination);
         chunk.update(chunk.getLength(), destination);
-        unreserveCopy(chunk, source);
+        unreserveCopy(chunk, source, chunk.getSlotBytes());
         context.appendRecord(chunk.getFile().toRecord(List.of(chunk)));
     }
 
@@ -134,17 +143,21 @@ public final class CopyLedger {
     /** Frees the committed copy of a chunk whose file is deleted. */
     public void deleteChunk(Chunk chunk) {
         unregisterChunk(chunk);
-        freeCopy(chunk, chunk.getLocation());
+        freeCopy(chunk, chunk.getLocation(), chunk.getSlotBytes());
         chunk.clearLocation();
     }
 
-    /** Frees a reserved copy that is not, or is no longer, the chunk's location. */
-    public void freeCopy(Chunk chunk, Location location) {
-        unreserveCopy(chunk, location);
+    /** Frees a reserved copy that {@code move} will not commit. */
+    public void freeCopy(Move move, Location location) {
+        freeCopy(move.getChunk(), location, move.getSlotBytes());
+    }
+
+    private void freeCopy(Chunk chunk, Location location, int slotBytes) {
+        unreserveCopy(chunk, location, slotBytes);
         if (location instanceof Location.MemorySlot slot) {
             context.environment.localMemory().free(slot.address(), slot.capacity());
         } else if (location instanceof Location.LocalDisk slot) {
-            context.environment.disk().free(slot.address(), chunk.getSlotBytes());
+            context.environment.disk().free(slot.address(), slotBytes);
         } else if (location instanceof Location.Remote remote) {
             deletes.deleteCopy(holders.getOrCreate(remote.holder()), remote.sequence());
         }
@@ -204,15 +217,15 @@ public final class CopyLedger {
         misplacedChunks.remove(chunk);
     }
 
-    private void chargeCopy(Chunk chunk, Location location, long sign) {
+    private void chargeCopy(Chunk chunk, Location location, int slotBytes, long sign) {
         Session session = chunk.getFile().getSession();
         if (location instanceof Location.Staged slot) {
             chargeStaging(session, sign * slot.capacity());
         } else if (location instanceof Location.LocalDisk slot && slot.cached()) {
-            capacity.getLocalMemory().chargeBytes(sign * chunk.getSlotBytes());
-            session.chargeMemory(sign * chunk.getSlotBytes());
+            capacity.getLocalMemory().chargeBytes(sign * slotBytes);
+            session.chargeMemory(sign * slotBytes);
         } else if (location instanceof Location.Remote remote && remote.inMemory()) {
-            session.chargeMemory(sign * chunk.getSlotBytes());
+            session.chargeMemory(sign * slotBytes);
         }
     }
 }

@@ -16,7 +16,6 @@ import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
-import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a range from the chunk's own copy, wherever that is. Concurrent reads of one range share a transfer. */
+/** Reads stored bytes from the chunk's own copy, wherever that is. Concurrent reads of one range share a transfer. */
 public final class CopyReader {
     private static final String UNREACHABLE = "is unreachable";
     private static final Failure CANCELED = new Failure(Failure.Kind.UNAVAILABLE, "the read was canceled");
@@ -45,7 +44,7 @@ public final class CopyReader {
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
     private final CleanCopyTable cleanCopies;
-    private final Map<ChunkRange, List<Waiter>> pendingReads = new HashMap<>();
+    private final Map<StoredRange, List<Waiter>> pendingReads = new HashMap<>();
     private final Map<NodeInfo, ReadSource> holderSources = new HashMap<>();
     private final ReadSource diskSource;
 
@@ -64,7 +63,7 @@ public final class CopyReader {
     }
 
     /** Fails without a transfer if {@code isNeeded} has become false by the time the source's window has room. */
-    void readRange(ChunkRange range, BooleanSupplier isNeeded, Callback<Payload> callback) {
+    void readRange(StoredRange range, BooleanSupplier isNeeded, Callback<Payload> callback) {
         List<Waiter> waiters = pendingReads.computeIfAbsent(range, unused -> new ArrayList<>(1));
         waiters.add(new Waiter(isNeeded, callback));
         if (waiters.size() > 1) {
@@ -124,7 +123,7 @@ public final class CopyReader {
                         DISK_WINDOW_NANOS, context.environment.disk().getWriteBytesPerSecond()));
     }
 
-    private void readCurrentCopy(ChunkRange range, BooleanSupplier tryCancel, Callback<Payload> callback) {
+    private void readCurrentCopy(StoredRange range, BooleanSupplier tryCancel, Callback<Payload> callback) {
         Chunk chunk = range.chunk();
         Location location = chunk.getLocation();
         // A move frees its source, so a read that was under way follows the chunk.
@@ -140,7 +139,7 @@ public final class CopyReader {
             onFailure.accept(failure);
         };
         CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(chunk);
-        if (location instanceof Location.MemorySlot slot) {
+        if (location instanceof Location.LocalMemory slot) {
             context.environment
                     .localMemory()
                     .read(slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
@@ -168,7 +167,7 @@ public final class CopyReader {
     }
 
     private void readDiskCopy(
-            ChunkRange range, Location.LocalDisk slot, BooleanSupplier tryCancel, Callback<Payload> callback) {
+            StoredRange range, Location.LocalDisk slot, BooleanSupplier tryCancel, Callback<Payload> callback) {
         diskSource.enqueueRead(range, tryCancel, transfer -> {
             Callback<Payload> completion = Callback.of(
                     data -> {
@@ -190,14 +189,14 @@ public final class CopyReader {
 
     /** Reads a clean copy, and the disk instead if the copy is gone or its holder is slow. */
     private final class CleanCopyRead {
-        private final ChunkRange range;
+        private final StoredRange range;
         private final CleanCopyTable.Copy copy;
         private final BooleanSupplier tryCancel;
         private final Callback<Payload> callback;
         private boolean finished;
 
         CleanCopyRead(
-                ChunkRange range, CleanCopyTable.Copy copy, BooleanSupplier tryCancel, Callback<Payload> callback) {
+                StoredRange range, CleanCopyTable.Copy copy, BooleanSupplier tryCancel, Callback<Payload> callback) {
             this.range = range;
             this.copy = copy;
             this.tryCancel = tryCancel;
@@ -221,7 +220,7 @@ public final class CopyReader {
             finished = true;
             context.metrics.add(Metric.CLEAN_COPY_READ_BYTES_TOTAL, range.length());
             // Spills are read once, so the memory can serve another task.
-            if (range.getFileEnd() == range.chunk().getEndOffset()) {
+            if (range.endsChunk()) {
                 cleanCopies.discardCopy(range.chunk());
             }
             callback.onSuccess(data);
@@ -242,7 +241,7 @@ public final class CopyReader {
     }
 
     private void readRemoteCopy(
-            ChunkRange range, Location.Remote location, BooleanSupplier tryCancel, Callback<Payload> callback) {
+            StoredRange range, Location.Remote location, BooleanSupplier tryCancel, Callback<Payload> callback) {
         RemoteHolder holder = holders.getOrCreate(location.holder());
         if (holder.isUnreachableFor(context.settings.getLeaseDuration().toNanos(), context)) {
             // Probes go on, and notice if it returns.

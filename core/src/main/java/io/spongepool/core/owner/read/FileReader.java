@@ -12,25 +12,20 @@ import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves tasks' reads from the cache, or else from where the chunks are. */
 public final class FileReader {
     private final NodeContext context;
     private final ReadCache cache;
-    private final RangeFetcher fetcher;
+    private final RangeDecoder decoder;
     private final Prefetcher prefetcher;
-    private final BiConsumer<ChunkRange, Payload> fetchListener;
 
-    /** {@code fetchListener} borrows each range that is fetched from outside local memory. */
-    public FileReader(
-            NodeContext context, ReadCache cache, RangeFetcher fetcher, BiConsumer<ChunkRange, Payload> fetchListener) {
+    public FileReader(NodeContext context, ReadCache cache, RangeDecoder decoder) {
         this.context = context;
         this.cache = cache;
-        this.fetcher = fetcher;
-        this.fetchListener = fetchListener;
-        this.prefetcher = new Prefetcher(context, cache, this::fetchRange);
+        this.decoder = decoder;
+        this.prefetcher = new Prefetcher(context, cache, decoder::readRange);
     }
 
     /** Reads a non-empty range within a sealed file. */
@@ -54,7 +49,7 @@ public final class FileReader {
         boolean pending = false;
         for (int index = 0; index < parts.size(); index++) {
             if (mode == ReadMode.VERIFY) {
-                readVerifiedPart(parts.get(index), collector.createCallback(index));
+                decoder.readVerifiedRange(parts.get(index), collector.createCallback(index));
             } else {
                 pending |= readPart(parts.get(index), cursor, collector.createCallback(index));
             }
@@ -70,7 +65,7 @@ public final class FileReader {
 
     public void onTick() {
         prefetcher.onTick();
-        fetcher.onTick();
+        decoder.onTick();
     }
 
     /** Splits a range at the boundaries of chunks and of cached extents. */
@@ -89,24 +84,11 @@ public final class FileReader {
         return parts;
     }
 
-    private void readVerifiedPart(ChunkRange part, Callback<Payload> callback) {
-        fetcher.fetchRange(
-                ChunkRange.ofWholeChunk(part.chunk()),
-                RangeFetcher.Mode.VERIFIED_READ,
-                Callback.of(
-                        data -> {
-                            Payload slice = data.slice(part.offset(), part.length());
-                            data.release();
-                            callback.onSuccess(slice);
-                        },
-                        callback::onFailure));
-    }
-
     /** Returns whether the part waits for an extent that is not ready. */
     private boolean readPart(ChunkRange part, @Nullable Cursor cursor, Callback<Payload> callback) {
         ReadCache.Extent extent = cache.findExtent(part.chunk().getFile(), part.getFileStart());
         if (extent == null && part.chunk().isInLocalMemory()) {
-            fetcher.fetchRange(part, RangeFetcher.Mode.READ, callback);
+            decoder.readRange(part, callback);
             return false;
         }
         if (extent == null && cursor != null) {
@@ -117,20 +99,8 @@ public final class FileReader {
             cache.consumeRange(extent, part, callback);
             return pending;
         }
-        cache.loadUncached(part, loaded -> fetchRange(part, loaded), callback);
+        cache.loadUncached(part, loaded -> decoder.readRange(part, loaded), callback);
         return false;
-    }
-
-    private void fetchRange(ChunkRange range, Callback<Payload> callback) {
-        fetcher.fetchRange(
-                range,
-                RangeFetcher.Mode.READ,
-                Callback.of(
-                        data -> {
-                            fetchListener.accept(range, data);
-                            callback.onSuccess(data);
-                        },
-                        callback::onFailure));
     }
 
     private void reportFailure(OwnedFile file, Failure failure) {

@@ -58,15 +58,18 @@ final class Prefetcher {
                 file, offset, length, cache.findExtent(file, offset) != null, context.getRunningNanos());
     }
 
-    /** Loads {@code part}, which is not cached, up to the end of its aligned transfer, if that fits the share. */
+    /**
+     * Loads {@code part}, which is not cached, up to the end of its aligned transfer if that fits the share, or else of
+     * its block, which is fetched anyway.
+     */
     ReadCache.@Nullable Extent loadEnclosingTransfer(Cursor cursor, ChunkRange part) {
         long transferBytes = getAlignedTransferBytes(cursors.getShareBytes(cursor));
-        if (transferBytes == 0) {
-            return null;
-        }
         ChunkRange range = cache.clipRange(
                 cursor.file, part.getFileStart(), alignTransferEnd(part.chunk(), part.getFileEnd() - 1, transferBytes));
-        return range.length() > part.length() && range.length() <= getUnreservedBytes() ? loadExtent(range) : null;
+        if (transferBytes == 0 || range.length() > getUnreservedBytes()) {
+            range = cache.clipRange(cursor.file, part.getFileStart(), roundUpToBlock(cursor.file, part.getFileEnd()));
+        }
+        return range.length() > part.length() && range.length() <= cache.getFreeBytes() ? loadExtent(range) : null;
     }
 
     /** {@code pending} tells that the read waits for a fetch, which may be a deferred one. */
@@ -135,18 +138,27 @@ final class Prefetcher {
             // Whole requests leave no remainder that occupies the share while the next transfer is needed. If not
             // even one fits the share, the files that come first get it.
             long requestCount = Math.min(shareEnd - offset, depthBytes) / requestBytes;
-            long end = offset + Math.max(1, requestCount) * requestBytes;
+            long end = findTransferEnd(cursor, requestCount);
             if (end - start <= getUnreservedBytes()) {
                 start = prefetchRange(cursor, cursor.file, start, end, end, 0);
             } else if (requestCount > 0) {
                 shareRefused = true;
-                end = offset
-                        + Math.max(1, Math.min(requestCount, getReserveBytes() / cursors.getOpenCount() / requestBytes))
-                                * requestBytes;
+                end = findTransferEnd(
+                        cursor, Math.min(requestCount, getReserveBytes() / cursors.getOpenCount() / requestBytes));
                 start = prefetchRange(cursor, cursor.file, start, end, end, 0);
             }
         }
         cursor.prefetchOffset = start;
+    }
+
+    /** Returns the last block boundary within {@code requestCount} requests, but at least covers the next request. */
+    private static long findTransferEnd(Cursor cursor, long requestCount) {
+        long end = cursor.getNextOffset() + requestCount * cursor.getRequestBytes();
+        if (end < cursor.file.getLength()) {
+            Chunk chunk = cursor.file.findChunk(end);
+            end -= (end - chunk.getOffset()) % chunk.getBlockBytes();
+        }
+        return Math.max(end, roundUpToBlock(cursor.file, cursor.getNextOffset() + cursor.getRequestBytes()));
     }
 
     /** A merge opens its runs one after another, and would otherwise wait for the start of each in turn. */
@@ -156,7 +168,7 @@ final class Prefetcher {
         Set<OwnedFile> files = opened.file.getSession().getUnreadFiles();
         for (int count = 0; count < PREFETCHED_FILES_PER_OPEN && !files.isEmpty(); count++) {
             OwnedFile file = files.iterator().next();
-            long length = Math.min(headBytes, file.getLength());
+            long length = roundUpToBlock(file, headBytes);
             if (length > Math.min(cursors.getUnopenedFreeBytes(opened), getUnreservedBytes())) {
                 return;
             }
@@ -182,7 +194,8 @@ final class Prefetcher {
             } else if (chunk.getLocation() instanceof Location.Staged) {
                 // It may leave this node before it is read, so the next read looks again.
                 break;
-            } else if (chunk.isInLocalMemory() && reader.getRequestBytes() >= MIN_ALIGNED_TRANSFER_BYTES) {
+            } else if (chunk.isInLocalMemory()
+                    && reader.getRequestBytes() >= Math.max(MIN_ALIGNED_TRANSFER_BYTES, chunk.getBlockBytes())) {
                 // Only short requests gain from sharing a read of the page cache.
                 position = chunk.getEndOffset();
             } else {
@@ -258,8 +271,18 @@ final class Prefetcher {
                 : 0;
     }
 
-    /** Returns the end of the aligned transfer that contains {@code offset}. */
+    /** Returns the first block boundary at or after the positive {@code offset}, or the end of the file. */
+    private static long roundUpToBlock(OwnedFile file, long offset) {
+        if (offset >= file.getLength()) {
+            return file.getLength();
+        }
+        Chunk chunk = file.findChunk(offset - 1);
+        return Math.min(chunk.getEndOffset(), alignTransferEnd(chunk, offset - 1, 1));
+    }
+
+    /** Returns the end of the aligned transfer, of at least a block, that contains {@code offset}. */
     private static long alignTransferEnd(Chunk chunk, long offset, long transferBytes) {
-        return chunk.getOffset() + ((offset - chunk.getOffset()) / transferBytes + 1) * transferBytes;
+        long bytes = Math.max(transferBytes, chunk.getBlockBytes());
+        return chunk.getOffset() + ((offset - chunk.getOffset()) / bytes + 1) * bytes;
     }
 }

@@ -9,12 +9,10 @@ import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.session.Chunk;
-import io.spongepool.core.owner.session.ChunkRange;
-import io.spongepool.core.status.Metric;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Obtains a range from the chunk's own copy or by a rebuild, whichever succeeds first. */
+/** Obtains stored bytes from the chunk's own copy or by a rebuild, whichever succeeds first. */
 public final class RangeFetcher {
     private static final long RETRY_DELAY_NANOS = 200 * Durations.MILLISECOND;
 
@@ -24,7 +22,7 @@ public final class RangeFetcher {
     private static final int MAX_LEASE_COUNT = 4;
 
     public enum Mode {
-        /** For a task, whose client verifies the bytes. Waits up to a lease for unreachable holders. */
+        /** For a task; decoding or the client verifies the bytes. Waits up to a lease for unreachable holders. */
         READ,
         /** The same, but verifies the whole chunk here. */
         VERIFIED_READ,
@@ -48,20 +46,26 @@ public final class RangeFetcher {
     }
 
     /** Fetches {@code range}. The callback runs in a later task. */
-    public void fetchRange(ChunkRange range, Mode mode, Callback<Payload> callback) {
+    public void fetchRange(StoredRange range, Mode mode, Callback<Payload> callback) {
         if (mode != Mode.READ) {
             copyReader.discardCleanCopy(range.chunk());
         }
-        new Round(range, mode, context.getRunningNanos(), 0, callback).start();
+        Payload cached = mode == Mode.READ ? rebuilder.takeRange(range) : null;
+        if (cached != null) {
+            context.schedule(0, () -> callback.onSuccess(cached));
+        } else {
+            new Round(range, mode, context.getRunningNanos(), 0, callback).start();
+        }
     }
 
     void onTick() {
         copyReader.onTick();
+        rebuilder.onTick();
     }
 
     /** One attempt at each of the two sources. */
     private final class Round {
-        private final ChunkRange range;
+        private final StoredRange range;
         private final Chunk chunk;
         private final Mode mode;
         private final long startNanos;
@@ -73,7 +77,7 @@ public final class RangeFetcher {
         private @Nullable Failure copyFailure;
         private @Nullable Failure rebuildFailure;
 
-        Round(ChunkRange range, Mode mode, long startNanos, int conclusiveRounds, Callback<Payload> callback) {
+        Round(StoredRange range, Mode mode, long startNanos, int conclusiveRounds, Callback<Payload> callback) {
             this.range = range;
             this.chunk = range.chunk();
             this.mode = mode;
@@ -132,11 +136,8 @@ public final class RangeFetcher {
         }
 
         private void verifyCopy(Payload data, Location location) {
-            if (mode == Mode.VERIFIED_READ && chunk.getStripe() == null) {
-                context.metrics.increment(Metric.CORRUPT_CHUNKS_TOTAL);
-                context.environment
-                        .eventLog()
-                        .warn("A task found a checksum mismatch in a read that includes " + location);
+            if (mode == Mode.READ && !rebuildStarted) {
+                rebuilder.offerRange(range, data);
             }
             if (mode == Mode.READ || chunk.getStripe() == null) {
                 succeed(data);

@@ -127,28 +127,6 @@ public final class ReadCache {
         }
     }
 
-    /** Returns a new reference to {@code range} if it is ready. */
-    @Nullable
-    Payload peekRange(ChunkRange range) {
-        Extent extent =
-                range.chunk().isParity() ? null : findExtent(range.chunk().getFile(), range.getFileStart());
-        if (extent == null || extent.data == null || extent.range.getFileEnd() < range.getFileEnd()) {
-            return null;
-        }
-        return extent.data.slice(range.offset() - extent.range.offset(), range.length());
-    }
-
-    /** Keeps the borrowed {@code data} if its file is being prefetched, and it fits and overlaps no extent. */
-    void offerRange(ChunkRange range, Payload data) {
-        OwnedFile file = range.chunk().getFile();
-        if (extentsByFile.containsKey(file)
-                && range.length() <= getFreeBytes()
-                && findExtent(file, range.getFileStart()) == null
-                && clipRange(file, range.getFileStart(), range.getFileEnd()).equals(range)) {
-            loadExtent(range, callback -> callback.onSuccess(data.share()));
-        }
-    }
-
     void removeFile(OwnedFile file) {
         trimFile(file, 0, 0);
     }

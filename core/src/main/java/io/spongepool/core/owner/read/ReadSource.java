@@ -1,7 +1,6 @@
 package io.spongepool.core.owner.read;
 
 import io.spongepool.core.common.NodeContext;
-import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.status.Metric;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -48,7 +47,7 @@ final class ReadSource {
     }
 
     /** Runs {@code read} once the window has room, unless {@code tryCancel} succeeds at that time. */
-    void enqueueRead(ChunkRange range, BooleanSupplier tryCancel, Consumer<Transfer> read) {
+    void enqueueRead(StoredRange range, BooleanSupplier tryCancel, Consumer<Transfer> read) {
         window.acquireBytes(range.chunk().getFile().getSession(), range.length(), () -> {
             if (tryCancel.getAsBoolean()) {
                 window.releaseBytes(range.length());

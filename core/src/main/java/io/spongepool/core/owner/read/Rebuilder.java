@@ -10,12 +10,13 @@ import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.session.Chunk;
-import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.owner.session.Stripe;
 import io.spongepool.core.port.PayloadProcessor;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reconstructs a range of a chunk from the other members of its stripe. */
 public final class Rebuilder {
@@ -28,16 +29,15 @@ public final class Rebuilder {
     private final HolderTable holders;
     private final CopyLedger ledger;
     private final CopyReader copyReader;
-    private final ReadCache cache;
+    private final SiblingCache cache;
     private final ByteSemaphore buffers;
 
-    public Rebuilder(
-            NodeContext context, HolderTable holders, CopyLedger ledger, CopyReader copyReader, ReadCache cache) {
+    public Rebuilder(NodeContext context, HolderTable holders, CopyLedger ledger, CopyReader copyReader) {
         this.context = context;
         this.holders = holders;
         this.ledger = ledger;
         this.copyReader = copyReader;
-        this.cache = cache;
+        this.cache = new SiblingCache(context.settings.getReadBufferBytes() / 4);
         this.buffers = new ByteSemaphore("rebuild buffers", context.settings.getReadBufferBytes() / 2);
     }
 
@@ -78,18 +78,42 @@ public final class Rebuilder {
         return !siblings.isEmpty() && siblings.stream().noneMatch(this::isSuspect);
     }
 
+    /** Keeps the borrowed {@code data} of a task's read if the rebuild of a sibling is expected to need it. */
+    void offerRange(StoredRange range, Payload data) {
+        Stripe stripe = range.chunk().getStripe();
+        if (stripe == null || !range.isWholeChunk()) {
+            return;
+        }
+        for (Chunk member : stripe.getMembers()) {
+            if (member != range.chunk() && !member.isParity() && (isSuspect(member) || isSlowerThanSiblings(member))) {
+                cache.offerChunk(range.chunk(), data, context.getNanos());
+                return;
+            }
+        }
+    }
+
+    /** Returns {@code range} if a rebuild has just fetched its chunk, or null. */
+    @Nullable
+    Payload takeRange(StoredRange range) {
+        Payload data = cache.takeChunk(range.chunk());
+        return data == null ? null : range.extractFrom(data);
+    }
+
+    void onTick() {
+        cache.evictEntries(context.getNanos());
+    }
+
     /**
      * Rebuilds {@code range}, unless {@code isNeeded} has become false by the time buffers are free.
      *
-     * @param cacheLaterChunks whether a sequential reader will ask for the later members next
+     * @param forTask whether a task reads the range, and probably the other members too
      */
-    void rebuildRange(
-            ChunkRange range, boolean cacheLaterChunks, BooleanSupplier isNeeded, Callback<Payload> callback) {
-        List<ChunkRange> inputs = new ArrayList<>();
+    void rebuildRange(StoredRange range, boolean forTask, BooleanSupplier isNeeded, Callback<Payload> callback) {
+        List<StoredRange> inputs = new ArrayList<>();
         for (Chunk sibling : listSiblings(range.chunk())) {
-            if (sibling.getLength() > range.offset()) {
-                inputs.add(new ChunkRange(
-                        sibling, range.offset(), Math.min(range.length(), sibling.getLength() - range.offset())));
+            if (sibling.getStoredLength() > range.offset()) {
+                inputs.add(new StoredRange(
+                        sibling, range.offset(), Math.min(range.length(), sibling.getStoredLength() - range.offset())));
             }
         }
         if (inputs.isEmpty()) {
@@ -108,7 +132,7 @@ public final class Rebuilder {
                 });
         buffers.acquire(bytes, () -> {
             if (isNeeded.getAsBoolean()) {
-                readInputs(range, inputs, cacheLaterChunks, isNeeded, completion);
+                readInputs(range, inputs, forTask, isNeeded, completion);
             } else {
                 completion.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "the rebuild was canceled"));
             }
@@ -116,9 +140,9 @@ public final class Rebuilder {
     }
 
     private void readInputs(
-            ChunkRange range,
-            List<ChunkRange> inputs,
-            boolean cacheLaterChunks,
+            StoredRange range,
+            List<StoredRange> inputs,
+            boolean forTask,
             BooleanSupplier isNeeded,
             Callback<Payload> callback) {
         List<Location> locations =
@@ -132,35 +156,36 @@ public final class Rebuilder {
                                         payloads, result -> verifyResult(range, inputs, locations, result, callback)),
                         callback::onFailure));
         for (int index = 0; index < inputs.size(); index++) {
-            ChunkRange input = inputs.get(index);
-            Callback<Payload> inputCallback = collector.createCallback(index);
-            Payload cached = cache.peekRange(input);
-            if (cached != null) {
-                inputCallback.onSuccess(cached);
-                continue;
-            }
-            if (cacheLaterChunks
-                    && input.chunk().getIndex() > range.chunk().getIndex()
-                    && !input.chunk().isInLocalMemory()
-                    && !isSuspect(input.chunk())) {
-                copyReader.readRange(
-                        input,
-                        isNeeded,
-                        Callback.of(
-                                data -> {
-                                    cache.offerRange(input, data);
-                                    inputCallback.onSuccess(data);
-                                },
-                                inputCallback::onFailure));
+            StoredRange input = inputs.get(index);
+            if (forTask && range.isWholeChunk() && !input.chunk().isParity()) {
+                readSharedInput(input, isNeeded, collector.createCallback(index));
             } else {
-                copyReader.readRange(input, isNeeded, inputCallback);
+                copyReader.readRange(input, isNeeded, collector.createCallback(index));
             }
         }
     }
 
+    /** Reads the whole sibling, even if it is longer than the rebuilt chunk, so that its own read shares the transfer. */
+    private void readSharedInput(StoredRange input, BooleanSupplier isNeeded, Callback<Payload> callback) {
+        Payload cached = takeRange(input);
+        if (cached != null) {
+            callback.onSuccess(cached);
+            return;
+        }
+        copyReader.readRange(
+                StoredRange.ofWholeChunk(input.chunk()),
+                isNeeded,
+                Callback.of(
+                        data -> {
+                            cache.offerChunk(input.chunk(), data, context.getNanos());
+                            callback.onSuccess(input.extractFrom(data));
+                        },
+                        callback::onFailure));
+    }
+
     private void verifyResult(
-            ChunkRange range,
-            List<ChunkRange> inputs,
+            StoredRange range,
+            List<StoredRange> inputs,
             List<Location> locations,
             PayloadProcessor.Parity result,
             Callback<Payload> callback) {
@@ -170,14 +195,14 @@ public final class Rebuilder {
             return;
         }
         for (int index = 0; index < inputs.size(); index++) {
-            ChunkRange input = inputs.get(index);
+            StoredRange input = inputs.get(index);
             if (input.isWholeChunk()
                     && result.inputChecksums().get(index) != input.chunk().getChecksum()) {
                 ledger.markCorrupt(input.chunk(), locations.get(index));
             }
         }
         result.data().release();
-        cache.removeFile(range.chunk().getFile());
+
         callback.onFailure(CORRUPT_SIBLING);
     }
 }

@@ -3,6 +3,7 @@ package io.spongepool.core.owner.session;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.MetadataBudget;
+import io.spongepool.core.log.ChunkEncoding;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.port.DiskStore;
@@ -25,6 +26,9 @@ public final class Chunk {
 
     /** Defined for stripe members only: without parity, the client's checksums detect all that can be detected. */
     private int checksum;
+
+    /** Null if the stored bytes are the plaintext. For a staged chunk, it is that of the latest placement attempt. */
+    private @Nullable ChunkEncoding encoding;
 
     private Location location = NO_LOCATION;
 
@@ -64,6 +68,26 @@ public final class Chunk {
 
     public void setLength(int length) {
         this.length = length;
+    }
+
+    public @Nullable ChunkEncoding getEncoding() {
+        return encoding;
+    }
+
+    public void setEncoding(@Nullable ChunkEncoding newEncoding) {
+        file.chargeMetadata((newEncoding == null ? 0 : newEncoding.getHeapBytes())
+                - (encoding == null ? 0 : encoding.getHeapBytes()));
+        encoding = newEncoding;
+    }
+
+    /** Returns the length of each copy outside staging, which is at most {@link #getLength}. */
+    public int getStoredLength() {
+        return encoding == null ? length : encoding.getStoredLength();
+    }
+
+    /** Returns the unit in which the plaintext is fetched, from the chunk's start. */
+    public int getBlockBytes() {
+        return encoding == null ? 1 : encoding.getBlockBytes();
     }
 
     public int getChecksum() {
@@ -124,7 +148,7 @@ public final class Chunk {
     }
 
     public int getSlotBytes() {
-        return DiskStore.getSlotBytes(length);
+        return DiskStore.getSlotBytes(getStoredLength());
     }
 
     public long getEndOffset() {
@@ -157,7 +181,12 @@ public final class Chunk {
     static List<LogRecord.ChunkState> toStates(List<Chunk> chunks) {
         List<LogRecord.ChunkState> states = new ArrayList<>(chunks.size());
         for (Chunk chunk : chunks) {
-            states.add(new LogRecord.ChunkState(chunk.index, chunk.length, chunk.checksum, chunk.location));
+            states.add(new LogRecord.ChunkState(
+                    chunk.index,
+                    chunk.length,
+                    chunk.checksum,
+                    chunk.location,
+                    chunk.location instanceof Location.Staged ? null : chunk.encoding));
         }
         return states;
     }

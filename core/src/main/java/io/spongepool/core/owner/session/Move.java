@@ -38,6 +38,9 @@ public final class Move {
     /** The machines of puts in flight and of the stored copy. */
     private final List<String> destinationMachines = new ArrayList<>(1);
 
+    /** An attempt can outlive its move, and a staged chunk may have another encoding by then. */
+    private final int slotBytes;
+
     private State state = State.COPYING;
     private Location destination = Chunk.NO_LOCATION;
 
@@ -49,6 +52,11 @@ public final class Move {
         this.purpose = purpose;
         this.data = data;
         this.callback = callback;
+        this.slotBytes = chunk.getSlotBytes();
+    }
+
+    public int getSlotBytes() {
+        return slotBytes;
     }
 
     public Chunk getChunk() {

@@ -6,6 +6,7 @@ import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.port.ChunkCodec;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.core.status.Text;
 import io.spongepool.protocol.Tier;
@@ -70,6 +71,11 @@ public final class Session {
 
     public SessionDescriptor getDescriptor() {
         return descriptor;
+    }
+
+    /** The token is random, is in the metadata log, and never leaves this machine. */
+    public ChunkCodec.KeyMaterial getKeyMaterial(long ownerId) {
+        return new ChunkCodec.KeyMaterial(descriptor.token(), ownerId);
     }
 
     public Map<Long, OwnedFile> getFiles() {

@@ -6,7 +6,6 @@ import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
-import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.WorkingSet;
 import io.spongepool.core.owner.placement.PlacementPlanner;
@@ -18,7 +17,6 @@ import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.owner.session.Stripe;
 import io.spongepool.core.owner.transfer.Mover;
 import io.spongepool.core.owner.transfer.StripePlacement;
-import io.spongepool.protocol.Tier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -33,7 +31,7 @@ public final class StagingFlusher {
 
     private final NodeContext context;
     private final CopyLedger ledger;
-    private final CleanCopyTable cleanCopies;
+
     private final WorkingSet workingSet;
     private final Mover mover;
     private final PlacementState placement;
@@ -51,14 +49,13 @@ public final class StagingFlusher {
     public StagingFlusher(
             NodeContext context,
             CopyLedger ledger,
-            CleanCopyTable cleanCopies,
             WorkingSet workingSet,
             Mover mover,
             PlacementState placement,
             Trigger progress) {
         this.context = context;
         this.ledger = ledger;
-        this.cleanCopies = cleanCopies;
+
         this.workingSet = workingSet;
         this.mover = mover;
         this.placement = placement;
@@ -196,23 +193,14 @@ public final class StagingFlusher {
     private void placeLocally(Chunk chunk, PlacementState.Decision decision) {
         Move.Purpose purpose =
                 decision.inMemory() ? Move.Purpose.LOCAL_MEMORY_PLACEMENT : Move.Purpose.LOCAL_DISK_PLACEMENT;
-        placement.addLocalPlacementBytes(chunk.getSlotBytes());
-        Callback<Move> completion =
-                trackPlacement(List.of(chunk), () -> placement.addLocalPlacementBytes(-chunk.getSlotBytes()));
-        context.environment
-                .localMemory()
-                .read(
-                        chunk.getStagingSlot().address(),
-                        0,
-                        chunk.getLength(),
-                        Callback.of(
-                                data -> {
-                                    if (decision.action() == PlacementPlanner.Action.LOCAL_WITH_CLEAN_COPY) {
-                                        cleanCopies.startCopy(chunk, Tier.LOCAL_DISK, data.share());
-                                    }
-                                    mover.moveChunk(chunk, purpose, data, completion);
-                                },
-                                completion::onFailure));
+        // Encoding changes the chunk's slot size.
+        int slotBytes = chunk.getSlotBytes();
+        placement.addLocalPlacementBytes(slotBytes);
+        mover.placeLocally(
+                chunk,
+                purpose,
+                decision.action() == PlacementPlanner.Action.LOCAL_WITH_CLEAN_COPY,
+                trackPlacement(List.of(chunk), () -> placement.addLocalPlacementBytes(-slotBytes)));
     }
 
     private void placeStripe(OwnedFile file, int width) {
@@ -226,7 +214,7 @@ public final class StagingFlusher {
         placement.getWindow().onStart(bytes);
         Callback<Stripe> completion =
                 trackPlacement(chunks, () -> placement.getWindow().onFinish(bytes));
-        new StripePlacement(context, mover, chunks, Callback.of(completion::onSuccess, failure -> {
+        new StripePlacement(mover, chunks, Callback.of(completion::onSuccess, failure -> {
                     if (!file.isDeleted()) {
                         placement.recordStripeAbort();
                     }

@@ -27,6 +27,7 @@ import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.pool.WriteQueue;
+import io.spongepool.core.port.ChunkCodec;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class Mover {
     private final DeleteBatcher deletes;
     private final DestinationSelector selector;
     private final Trigger progress;
+    private final ChunkEncoder encoder;
     private final Set<Move> waitingMoves = new LinkedHashSet<>();
 
     public Mover(
@@ -74,9 +76,37 @@ public final class Mover {
         this.deletes = deletes;
         this.selector = selector;
         this.progress = progress;
+        this.encoder = new ChunkEncoder(context, identity);
     }
 
-    /** Starts copying {@code data}, the verified bytes of {@code chunk}. The callback runs in a later task. */
+    /** Encodes a staged chunk and moves it to the local disk store. */
+    public void placeLocally(Chunk chunk, Move.Purpose purpose, boolean withCleanCopy, Callback<Move> callback) {
+        encodeChunks(
+                List.of(chunk),
+                withCleanCopy ? ChunkEncoder.Target.LOCAL_WITH_CLEAN_COPY : ChunkEncoder.Target.LOCAL,
+                purpose == Move.Purpose.LOCAL_DISK_PLACEMENT,
+                Callback.of(
+                        outputs -> {
+                            Payload data = outputs.get(0).data();
+                            if (withCleanCopy) {
+                                cleanCopies.startCopy(chunk, Tier.LOCAL_DISK, data.share());
+                            }
+                            moveChunk(chunk, purpose, data, callback);
+                        },
+                        callback::onFailure));
+    }
+
+    void encodeChunks(
+            List<Chunk> chunks,
+            ChunkEncoder.Target target,
+            boolean toDisk,
+            Callback<List<ChunkCodec.Output>> callback) {
+        // The clean copy of a failed placement has that attempt's encoding.
+        chunks.forEach(cleanCopies::discardCopy);
+        encoder.encodeChunks(chunks, target, toDisk, callback);
+    }
+
+    /** Starts copying {@code data}, the verified stored bytes of {@code chunk}. The callback runs in a later task. */
     void startMove(Chunk chunk, Move.Purpose purpose, Payload data, Callback<Move> callback) {
         waitingMoves.add(chunk.startMove(purpose, data, callback));
         progress.request();
@@ -97,7 +127,7 @@ public final class Mover {
     }
 
     /** Copies and commits a single chunk. */
-    public void moveChunk(Chunk chunk, Move.Purpose purpose, Payload data, Callback<Move> callback) {
+    void moveChunk(Chunk chunk, Move.Purpose purpose, Payload data, Callback<Move> callback) {
         if (chunk.getFile().isDeleted()) {
             data.release();
             callback.onFailure(chunk.getFile().createDeletedFailure());
@@ -125,7 +155,7 @@ public final class Mover {
         boolean stored = move.getState() == Move.State.STORED;
         move.finish();
         if (stored) {
-            ledger.freeCopy(chunk, move.getDestination());
+            ledger.freeCopy(move, move.getDestination());
         } else {
             waitingMoves.remove(move);
             move.getData().release();
@@ -174,14 +204,14 @@ public final class Mover {
     private void writeLocally(Move move, boolean inMemory) {
         Chunk chunk = move.getChunk();
         Location reservation = new Location.LocalDisk(0, inMemory);
-        ledger.reserveCopy(chunk, reservation);
+        ledger.reserveCopy(move, reservation);
         capacity.getWriteQueue()
                 .submitWrite(
                         WriteQueue.Kind.of(true, inMemory),
                         move.getData().share(),
                         StreamIds.getLocalStreamId(chunk, cleanCopies.hasCopy(chunk), context.settings),
                         Callback.of(address -> onStored(move, new Location.LocalDisk(address, inMemory)), failure -> {
-                            ledger.unreserveCopy(chunk, reservation);
+                            ledger.unreserveCopy(move, reservation);
                             capacity.recordDiskFailure();
                             onAttemptFailed(move);
                         }));
@@ -195,8 +225,8 @@ public final class Mover {
         long sequence = identity.allocateSequence();
         Location.Remote reservation = new Location.Remote(holder.getNode(), sequence, target != PutTarget.DISK);
 
-        ledger.reserveCopy(chunk, reservation);
-        holder.getPutWindow().addBytes(reservation.inMemory(), chunk.getSlotBytes());
+        ledger.reserveCopy(move, reservation);
+        holder.getPutWindow().addBytes(reservation.inMemory(), move.getSlotBytes());
         holder.getLease().startPut(sequence);
         move.getDestinationMachines().add(holder.getNode().machineId());
         if (destination.cleanCopy() && cleanCopies.canCopy(chunk)) {
@@ -218,8 +248,8 @@ public final class Mover {
                         move.getData().share()),
                 RequestTable.DATA_TIMEOUT_NANOS,
                 reply -> {
-                    holder.getPutWindow().addBytes(reservation.inMemory(), -chunk.getSlotBytes());
-                    ledger.unreserveCopy(chunk, reservation);
+                    holder.getPutWindow().addBytes(reservation.inMemory(), -move.getSlotBytes());
+                    ledger.unreserveCopy(move, reservation);
                     if (reply != null && immediate) {
                         holders.recordLatency(context.getNanos() - startNanos);
                     }
@@ -242,7 +272,7 @@ public final class Mover {
         boolean rejected = result == PutResult.BUSY || result == PutResult.FULL;
         if (result != null && !rejected && !isMachineOccupied(move.getChunk(), holder)) {
             Location location = new Location.Remote(holder.getNode(), sequence, result != PutResult.STORED_ON_DISK);
-            ledger.reserveCopy(move.getChunk(), location);
+            ledger.reserveCopy(move, location);
             context.metrics.increment(Metric.REMOTE_PLACEMENTS_TOTAL);
             onStored(move, location);
             return;
@@ -272,7 +302,7 @@ public final class Mover {
         move.finishAttempt();
         progress.request();
         if (move.getState() != Move.State.COPYING) {
-            ledger.freeCopy(move.getChunk(), location);
+            ledger.freeCopy(move, location);
             if (location instanceof Location.Remote remote) {
                 move.getDestinationMachines().remove(remote.holder().machineId());
             }

@@ -12,8 +12,8 @@ import io.spongepool.core.owner.placement.CapacitySweep;
 import io.spongepool.core.owner.placement.Destination;
 import io.spongepool.core.owner.placement.DestinationSelector;
 import io.spongepool.core.owner.read.RangeFetcher;
+import io.spongepool.core.owner.read.StoredRange;
 import io.spongepool.core.owner.session.Chunk;
-import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.status.Metric;
 import java.util.HashSet;
@@ -88,7 +88,7 @@ public final class Relocator {
                 chunk,
                 purpose,
                 buffers,
-                callback -> fetcher.fetchRange(ChunkRange.ofWholeChunk(chunk), RangeFetcher.Mode.MOVE, callback));
+                callback -> fetcher.fetchRange(StoredRange.ofWholeChunk(chunk), RangeFetcher.Mode.MOVE, callback));
     }
 
     /** The same with the verified bytes from {@code source}, which is called before this method returns or never. */
@@ -115,7 +115,7 @@ public final class Relocator {
                     if (purpose == Move.Purpose.REPAIR) {
                         context.metrics.increment(Metric.REPAIRED_CHUNKS_TOTAL);
                     } else {
-                        context.metrics.add(Metric.MOVED_BYTES_TOTAL, chunk.getLength());
+                        context.metrics.add(Metric.MOVED_BYTES_TOTAL, chunk.getStoredLength());
                     }
                     finish.run();
                 },

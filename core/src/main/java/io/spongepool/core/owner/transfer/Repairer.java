@@ -10,8 +10,8 @@ import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.read.Rebuilder;
+import io.spongepool.core.owner.read.StoredRange;
 import io.spongepool.core.owner.session.Chunk;
-import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayDeque;
@@ -73,14 +73,14 @@ public final class Repairer {
         while (!queue.isEmpty() && creditBytes > 0 && repairBytes.get() < limitBytes) {
             Chunk chunk = queue.remove();
             if (isRepairable(chunk) && relocator.relocateChunk(chunk, Move.Purpose.REPAIR, repairBytes)) {
-                creditBytes -=
-                        (long) chunk.getLength() * Rebuilder.listSiblings(chunk).size();
+                creditBytes -= (long) chunk.getStoredLength()
+                        * Rebuilder.listSiblings(chunk).size();
             }
         }
     }
 
     /** Stores a chunk that a task's read has rebuilt, which needs no further fetch. Borrows {@code data}. */
-    public void onRangeRead(ChunkRange range, Payload data) {
+    public void onRangeRead(StoredRange range, Payload data) {
         Chunk chunk = range.chunk();
         if (range.isWholeChunk() && needsRepair(chunk) && readRepairBytes.get() < relocator.getBufferLimitBytes()) {
             relocator.relocateChunk(

@@ -2,20 +2,17 @@ package io.spongepool.core.owner.transfer;
 
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
-import io.spongepool.core.api.Payload;
-import io.spongepool.core.common.NodeContext;
-import io.spongepool.core.common.PayloadCollector;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Stripe;
-import io.spongepool.core.port.PayloadProcessor;
+import io.spongepool.core.port.ChunkCodec;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Moves staged chunks and their parity off this node. It commits all members or none. */
 public final class StripePlacement {
-    private final NodeContext context;
+
     private final Mover mover;
     private final List<Chunk> dataChunks;
     private final OwnedFile file;
@@ -23,8 +20,8 @@ public final class StripePlacement {
     private int storedCount;
     private boolean aborted;
 
-    public StripePlacement(NodeContext context, Mover mover, List<Chunk> dataChunks, Callback<Stripe> callback) {
-        this.context = context;
+    public StripePlacement(Mover mover, List<Chunk> dataChunks, Callback<Stripe> callback) {
+
         this.mover = mover;
         this.dataChunks = dataChunks;
         this.file = dataChunks.get(0).getFile();
@@ -32,44 +29,23 @@ public final class StripePlacement {
     }
 
     public void start() {
-        PayloadCollector collector =
-                new PayloadCollector(dataChunks.size(), Callback.of(this::computeParity, callback::onFailure));
-        for (int index = 0; index < dataChunks.size(); index++) {
-            Chunk chunk = dataChunks.get(index);
-            context.environment
-                    .localMemory()
-                    .read(chunk.getStagingSlot().address(), 0, chunk.getLength(), collector.createCallback(index));
+        mover.encodeChunks(
+                dataChunks, ChunkEncoder.Target.STRIPE, false, Callback.of(this::startMoves, callback::onFailure));
+    }
+
+    private void startMoves(List<ChunkCodec.Output> outputs) {
+        Stripe stripe = createStripe(outputs.get(dataChunks.size()));
+        Callback<Move> memberCallback = Callback.of(move -> onMemberStored(stripe), failure -> abort(stripe, failure));
+        for (int index = 0; index < outputs.size(); index++) {
+            mover.startMove(
+                    stripe.getMembers().get(index),
+                    Move.Purpose.STRIPE_PLACEMENT,
+                    outputs.get(index).data(),
+                    memberCallback);
         }
     }
 
-    private void computeParity(List<Payload> payloads) {
-        List<Payload> inputs = new ArrayList<>(payloads);
-        inputs.replaceAll(Payload::share);
-        context.environment.processor().computeParity(inputs, parity -> {
-            List<Payload> memberPayloads = new ArrayList<>(payloads);
-            memberPayloads.add(parity.data());
-            if (file.isDeleted()) {
-                memberPayloads.forEach(Payload::release);
-                callback.onFailure(file.createDeletedFailure());
-                return;
-            }
-            Stripe stripe = createStripe(parity);
-            Callback<Move> memberCallback =
-                    Callback.of(move -> onMemberStored(stripe), failure -> abort(stripe, failure));
-            for (int index = 0; index < memberPayloads.size(); index++) {
-                mover.startMove(
-                        stripe.getMembers().get(index),
-                        Move.Purpose.STRIPE_PLACEMENT,
-                        memberPayloads.get(index),
-                        memberCallback);
-            }
-        });
-    }
-
-    private Stripe createStripe(PayloadProcessor.Parity parity) {
-        for (int index = 0; index < dataChunks.size(); index++) {
-            dataChunks.get(index).setChecksum(parity.inputChecksums().get(index));
-        }
+    private Stripe createStripe(ChunkCodec.Output parity) {
         Chunk parityChunk = new Chunk(file, -1 - dataChunks.get(0).getIndex());
         parityChunk.setLength(parity.data().length());
         parityChunk.setChecksum(parity.checksum());

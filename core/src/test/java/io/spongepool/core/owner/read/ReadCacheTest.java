@@ -135,26 +135,6 @@ class ReadCacheTest {
                 .containsExactly(100L, 200L);
     }
 
-    @Test
-    void acceptsOffersOnlyForPrefetchedFilesAndWithoutOverlap() {
-        offerRange(0, 100);
-        assertThat(cache.getUsedBytes()).isZero();
-        loadExtent(140, 160);
-        assertThat(cache.peekRange(createRange(140, 150))).as("loading").isNull();
-        offerRange(100, 200);
-        offerRange(150, 200);
-        offerRange(200, 300);
-        assertThat(cache.getUsedBytes()).isEqualTo(20 + 100);
-        createCallback().onSuccess(cache.peekRange(createRange(250, 300)));
-        assertThat(results).containsExactly("250-300");
-    }
-
-    private void offerRange(long start, long end) {
-        Payload data = new RangePayload(start, (int) (end - start));
-        cache.offerRange(createRange(start, end), data);
-        data.release();
-    }
-
     private ReadCache.Extent loadExtent(long start, long end) {
         ChunkRange range = createRange(start, end);
         return cache.loadExtent(range, callback -> fetches.add(new Fetch(range, callback)));

@@ -4,12 +4,12 @@ import io.spongepool.node.storage.ThreadPools;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 
-/** The threads that copy, checksum and XOR payloads. They start on demand and end when idle. */
+/** The threads that copy, encode, checksum and XOR payloads. They start on demand and end when idle. */
 public final class PayloadWorkers implements Executor, AutoCloseable {
     /** Up to this length, processing a payload is cheaper than waking a worker. */
     static final int MAX_INLINE_BYTES = 64 << 10;
 
-    private static final int MAX_THREAD_COUNT = 8;
+    static final int MAX_THREAD_COUNT = 8;
 
     private final ExecutorService pool = ThreadPools.createPool(
             "payload", Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors() + 1));

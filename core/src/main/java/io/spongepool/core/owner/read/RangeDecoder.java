@@ -1,0 +1,108 @@
+package io.spongepool.core.owner.read;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.ChunkEncoding;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.ChunkRange;
+import io.spongepool.core.status.Metric;
+import java.util.function.BiConsumer;
+
+/** Obtains a range of a chunk's plaintext: from staging, or by fetching and decoding the blocks that contain it. */
+public final class RangeDecoder {
+    private final NodeContext context;
+    private final OwnerIdentity identity;
+    private final RangeFetcher fetcher;
+    private final BiConsumer<StoredRange, Payload> fetchListener;
+
+    /** {@code fetchListener} borrows the stored bytes of each unverified fetch. */
+    public RangeDecoder(
+            NodeContext context,
+            OwnerIdentity identity,
+            RangeFetcher fetcher,
+            BiConsumer<StoredRange, Payload> fetchListener) {
+        this.context = context;
+        this.identity = identity;
+        this.fetcher = fetcher;
+        this.fetchListener = fetchListener;
+    }
+
+    /** Reads {@code range}. The callback runs in a later task. */
+    void readRange(ChunkRange range, Callback<Payload> callback) {
+        if (range.chunk().getLocation() instanceof Location.Staged slot) {
+            context.environment.localMemory().read(slot.address(), range.offset(), range.length(), callback);
+            return;
+        }
+        StoredRange blocks = StoredRange.ofEnclosingBlocks(range);
+        fetcher.fetchRange(
+                blocks,
+                RangeFetcher.Mode.READ,
+                Callback.of(
+                        data -> {
+                            fetchListener.accept(blocks, data);
+                            decodeBlocks(
+                                    range,
+                                    data,
+                                    Callback.of(callback::onSuccess, failure -> readVerifiedRange(range, callback)));
+                        },
+                        callback::onFailure));
+    }
+
+    /** Repeats a read whose bytes were corrupt. The whole chunk's checksum finds the copy that needs a rebuild. */
+    void readVerifiedRange(ChunkRange range, Callback<Payload> callback) {
+        Chunk chunk = range.chunk();
+        if (chunk.getFile().isDeleted()) {
+            callback.onFailure(chunk.getFile().createDeletedFailure());
+            return;
+        }
+        boolean staged = chunk.getLocation() instanceof Location.Staged;
+        if (staged || chunk.getStripe() == null) {
+            context.metrics.increment(Metric.CORRUPT_CHUNKS_TOTAL);
+            context.environment
+                    .eventLog()
+                    .warn("A task found a checksum mismatch in a read that includes " + chunk.getLocation());
+        }
+        if (staged) {
+            readRange(range, callback);
+            return;
+        }
+        fetcher.fetchRange(
+                StoredRange.ofWholeChunk(chunk),
+                RangeFetcher.Mode.VERIFIED_READ,
+                Callback.of(
+                        data -> decodeBlocks(
+                                range, StoredRange.ofEnclosingBlocks(range).extractFrom(data), callback),
+                        callback::onFailure));
+    }
+
+    void onTick() {
+        fetcher.onTick();
+    }
+
+    private void decodeBlocks(ChunkRange range, Payload blocks, Callback<Payload> callback) {
+        Chunk chunk = range.chunk();
+        ChunkEncoding encoding = chunk.getEncoding();
+        if (encoding == null) {
+            callback.onSuccess(blocks);
+            return;
+        }
+        context.environment
+                .codec()
+                .decodeRange(
+                        blocks,
+                        encoding,
+                        chunk.getFile().getSession().getKeyMaterial(identity.getOwnerId()),
+                        range.offset(),
+                        range.length(),
+                        Callback.of(
+                                callback::onSuccess,
+                                failure -> callback.onFailure(new Failure(
+                                        failure.kind(),
+                                        "Chunk " + chunk.getIndex() + " of file "
+                                                + chunk.getFile().getId() + " is corrupt: " + failure.message()))));
+    }
+}

@@ -1,0 +1,119 @@
+package io.spongepool.core.owner.transfer;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.PayloadCollector;
+import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.session.Chunk;
+import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.port.ChunkCodec;
+import io.spongepool.core.port.MemoryStore;
+import io.spongepool.core.status.Metric;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns staged chunks into their stored bytes. Later moves copy those unchanged. See journal/chunk-encoding.md. */
+final class ChunkEncoder {
+    /** Where the stored bytes will go. Those that can leave this machine are encrypted. */
+    enum Target {
+        LOCAL,
+        LOCAL_WITH_CLEAN_COPY,
+        STRIPE
+    }
+
+    private static final int PREFERRED_BLOCK_BYTES = 64 << 10;
+    private static final int PREFERRED_BLOCKS_PER_CHUNK = 16;
+    /** Bounds a chunk's metadata. */
+    private static final int MAX_BLOCKS_PER_CHUNK = 128;
+    /** The first files of a session get longer blocks than a merge of all has room for, so later ones leave slack. */
+    private static final int READ_BUFFER_BLOCKS_PER_FILE = 8;
+
+    private final NodeContext context;
+    private final OwnerIdentity identity;
+
+    ChunkEncoder(NodeContext context, OwnerIdentity identity) {
+        this.context = context;
+        this.identity = identity;
+    }
+
+    /**
+     * Sets the encoding and checksum of {@code chunks}, which are of one file. The outputs of a stripe end with its parity.
+     * It fails if the file is deleted meanwhile.
+     */
+    void encodeChunks(List<Chunk> chunks, Target target, boolean toDisk, Callback<List<ChunkCodec.Output>> callback) {
+        PayloadCollector collector = new PayloadCollector(
+                chunks.size(),
+                Callback.of(
+                        payloads -> encodePayloads(chunks, payloads, target, toDisk, callback), callback::onFailure));
+        for (int index = 0; index < chunks.size(); index++) {
+            Chunk chunk = chunks.get(index);
+            context.environment
+                    .localMemory()
+                    .read(chunk.getStagingSlot().address(), 0, chunk.getLength(), collector.createCallback(index));
+        }
+    }
+
+    private void encodePayloads(
+            List<Chunk> chunks,
+            List<Payload> payloads,
+            Target target,
+            boolean toDisk,
+            Callback<List<ChunkCodec.Output>> callback) {
+        OwnedFile file = chunks.get(0).getFile();
+        Session session = file.getSession();
+        List<ChunkCodec.Input> inputs = new ArrayList<>(payloads.size());
+        int maxLength = 0;
+        for (Payload payload : payloads) {
+            // Sequence numbers are unique across restarts, so a retry never reuses a nonce.
+            inputs.add(new ChunkCodec.Input(payload, target == Target.LOCAL ? 0 : identity.allocateSequence()));
+            maxLength = Math.max(maxLength, payload.length());
+        }
+        ChunkCodec.Options options = new ChunkCodec.Options(
+                chooseBlockBytes(session, maxLength),
+                shouldCompress(session, toDisk),
+                target == Target.LOCAL ? null : session.getKeyMaterial(identity.getOwnerId()),
+                target == Target.STRIPE);
+        context.environment.codec().encodeChunks(inputs, options, outputs -> {
+            if (file.isDeleted()) {
+                outputs.forEach(output -> output.data().release());
+                callback.onFailure(file.createDeletedFailure());
+                return;
+            }
+            for (int index = 0; index < chunks.size(); index++) {
+                Chunk chunk = chunks.get(index);
+                chunk.setEncoding(outputs.get(index).encoding());
+                chunk.setChecksum(outputs.get(index).checksum());
+                int savedBytes = chunk.getLength() - chunk.getStoredLength();
+                context.metrics.add(Metric.COMPRESSION_SAVED_BYTES_TOTAL, savedBytes);
+                context.metrics.add(Metric.PEER_COMPRESSION_SAVED_BYTES_TOTAL, target == Target.LOCAL ? 0 : savedBytes);
+            }
+            callback.onSuccess(outputs);
+        });
+    }
+
+    /** A merge of all the session's files should find room for a block of each in the read buffer. */
+    private int chooseBlockBytes(Session session, int chunkLength) {
+        long maxBytes = Math.max(PREFERRED_BLOCK_BYTES, context.settings.getChunkBytes() / PREFERRED_BLOCKS_PER_CHUNK);
+        long shareBytes = context.settings.getReadBufferBytes()
+                / READ_BUFFER_BLOCKS_PER_FILE
+                / Math.max(1, session.getFiles().size());
+        return (int) Math.max(
+                Long.highestOneBit(Math.min(maxBytes, shareBytes)),
+                MemoryStore.getSlotBytes(chunkLength / MAX_BLOCKS_PER_CHUNK));
+    }
+
+    /** Compression pays if it is faster than the slowest path that the session's bytes take. */
+    private boolean shouldCompress(Session session, boolean toDisk) {
+        long pathBytesPerSecond = context.settings.getLinkBytesPerSecond();
+        if (toDisk
+                || session.getStoredBytes().localDisk() > 0
+                || session.getStoredBytes().remoteDisk() > 0) {
+            pathBytesPerSecond =
+                    Math.min(pathBytesPerSecond, context.environment.disk().getWriteBytesPerSecond());
+        }
+        return context.settings.isCompressionEnabled()
+                && context.environment.codec().getCompressionBytesPerSecond() >= pathBytesPerSecond;
+    }
+}

@@ -1,0 +1,98 @@
+package io.spongepool.node.storage.payload;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.log.ChunkEncoding;
+import io.spongepool.core.port.ChunkCodec;
+import io.spongepool.node.buffer.BufferPayload;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.zip.DataFormatException;
+
+/** Runs each encoding and decoding from start to end on one thread. Inputs to encode must be direct and contiguous. */
+public final class NativeChunkCodec implements ChunkCodec {
+    /** One core's rate on rows of text, less a margin for older CPUs. See journal/chunk-encoding.md. */
+    private static final long COMPRESSION_BYTES_PER_CORE_SECOND = 350_000_000;
+
+    private final ByteBufAllocator allocator;
+    private final Executor encodeExecutor;
+    private final Executor decodeExecutor;
+    private final Executor core;
+    private final long compressionBytesPerSecond;
+    /** Not thread-local, because workers end when they are idle and a coder has native state. */
+    private final Deque<BlockCoder> idleCoders = new ConcurrentLinkedDeque<>();
+
+    /** Loads the native libraries, so that a failure stops the node's start instead of a task. */
+    public NativeChunkCodec(
+            ByteBufAllocator allocator, Executor encodeExecutor, Executor decodeExecutor, Executor core) {
+        this.allocator = allocator;
+        this.encodeExecutor = encodeExecutor;
+        this.decodeExecutor = decodeExecutor;
+        this.core = core;
+        int coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+        compressionBytesPerSecond =
+                Math.min(PayloadWorkers.MAX_THREAD_COUNT, coreCount) * COMPRESSION_BYTES_PER_CORE_SECOND;
+        idleCoders.push(new BlockCoder(allocator));
+    }
+
+    @Override
+    public long getCompressionBytesPerSecond() {
+        return compressionBytesPerSecond;
+    }
+
+    @Override
+    public void encodeChunks(List<Input> inputs, Options options, Consumer<List<Output>> callback) {
+        long inputBytes = 0;
+        for (Input input : inputs) {
+            inputBytes += input.data().length();
+        }
+        boolean identity = !options.compress() && options.key() == null && !options.addParity();
+        PayloadWorkers.runTask(encodeExecutor, identity ? 0 : scaleCost(inputBytes, options.compress()), () -> {
+            BlockCoder coder = acquireCoder();
+            List<Output> outputs = coder.encodeChunks(inputs, options);
+            idleCoders.push(coder);
+            core.execute(() -> callback.accept(outputs));
+        });
+    }
+
+    @Override
+    public void decodeRange(
+            Payload blocks,
+            ChunkEncoding encoding,
+            KeyMaterial key,
+            int offset,
+            int length,
+            Callback<Payload> callback) {
+        long plainBytes = Math.max(length, encoding.getPlainOffset(1));
+        PayloadWorkers.runTask(decodeExecutor, scaleCost(plainBytes, encoding.isCompressed()), () -> {
+            BlockCoder coder = acquireCoder();
+            Runnable completion;
+            try {
+                Payload data = new BufferPayload(
+                        coder.decodeRange(BufferPayload.unwrap(blocks), encoding, key, offset, length));
+                completion = () -> callback.onSuccess(data);
+            } catch (DataFormatException e) {
+                completion =
+                        () -> callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, String.valueOf(e.getMessage())));
+            }
+            idleCoders.push(coder);
+            blocks.release();
+            core.execute(completion);
+        });
+    }
+
+    /** Returns the length of a copy that takes about as long. */
+    private static long scaleCost(long bytes, boolean compressed) {
+        return compressed ? 8 * bytes : bytes;
+    }
+
+    private BlockCoder acquireCoder() {
+        BlockCoder coder = idleCoders.poll();
+        return coder != null ? coder : new BlockCoder(allocator);
+    }
+}
