@@ -37,6 +37,9 @@ public final class CopyReader {
     /** The work that the local disks are given at once, which is how long a small task waits behind a large one. */
     private static final long DISK_WINDOW_NANOS = 100 * Durations.MILLISECOND;
 
+    /** A read that must avoid a corrupt clean copy does not share the transfer from it. */
+    private record ReadKey(StoredRange range, boolean hasCleanCopy) {}
+
     private record Waiter(BooleanSupplier isNeeded, Callback<Payload> callback) {}
 
     private final NodeContext context;
@@ -44,7 +47,7 @@ public final class CopyReader {
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
     private final CleanCopyTable cleanCopies;
-    private final Map<StoredRange, List<Waiter>> pendingReads = new HashMap<>();
+    private final Map<ReadKey, List<Waiter>> pendingReads = new HashMap<>();
     private final Map<NodeInfo, ReadSource> holderSources = new HashMap<>();
     private final ReadSource diskSource;
 
@@ -64,19 +67,20 @@ public final class CopyReader {
 
     /** Fails without a transfer if {@code isNeeded} has become false by the time the source's window has room. */
     void readRange(StoredRange range, BooleanSupplier isNeeded, Callback<Payload> callback) {
-        List<Waiter> waiters = pendingReads.computeIfAbsent(range, unused -> new ArrayList<>(1));
+        ReadKey key = new ReadKey(range, cleanCopies.hasCopy(range.chunk()));
+        List<Waiter> waiters = pendingReads.computeIfAbsent(key, unused -> new ArrayList<>(1));
         waiters.add(new Waiter(isNeeded, callback));
         if (waiters.size() > 1) {
             return;
         }
         Callback<Payload> completion = Callback.of(
                 data -> {
-                    pendingReads.remove(range);
+                    pendingReads.remove(key);
                     waiters.forEach(waiter -> waiter.callback().onSuccess(data.share()));
                     data.release();
                 },
                 failure -> {
-                    pendingReads.remove(range);
+                    pendingReads.remove(key);
                     waiters.forEach(waiter -> waiter.callback().onFailure(failure));
                 });
         readCurrentCopy(range, () -> tryCancel(waiters, completion), completion);

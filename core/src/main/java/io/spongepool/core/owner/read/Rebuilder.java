@@ -106,7 +106,8 @@ public final class Rebuilder {
     /**
      * Rebuilds {@code range}, unless {@code isNeeded} has become false by the time buffers are free.
      *
-     * @param forTask whether a task reads the range, and probably the other members too
+     * @param forTask whether a task reads the range, and probably the other members too. Otherwise the range is a
+     *     whole chunk, which is rebuilt from committed copies and verified
      */
     void rebuildRange(StoredRange range, boolean forTask, BooleanSupplier isNeeded, Callback<Payload> callback) {
         List<StoredRange> inputs = new ArrayList<>();
@@ -153,10 +154,14 @@ public final class Rebuilder {
                         payloads -> context.environment
                                 .processor()
                                 .computeParity(
-                                        payloads, result -> verifyResult(range, inputs, locations, result, callback)),
+                                        payloads,
+                                        result -> finishRebuild(range, forTask, inputs, locations, result, callback)),
                         callback::onFailure));
         for (int index = 0; index < inputs.size(); index++) {
             StoredRange input = inputs.get(index);
+            if (!forTask) {
+                copyReader.discardCleanCopy(input.chunk());
+            }
             if (forTask && range.isWholeChunk() && !input.chunk().isParity()) {
                 readSharedInput(input, isNeeded, collector.createCallback(index));
             } else {
@@ -183,13 +188,14 @@ public final class Rebuilder {
                         callback::onFailure));
     }
 
-    private void verifyResult(
+    private void finishRebuild(
             StoredRange range,
+            boolean forTask,
             List<StoredRange> inputs,
             List<Location> locations,
             PayloadProcessor.Parity result,
             Callback<Payload> callback) {
-        if (!range.isWholeChunk() || result.checksum() == range.chunk().getChecksum()) {
+        if (forTask || result.checksum() == range.chunk().getChecksum()) {
             context.metrics.add(Metric.REBUILT_BYTES_TOTAL, range.length());
             callback.onSuccess(result.data());
             return;

@@ -28,7 +28,7 @@ final class ChunkEncoder {
     /** Bounds a chunk's metadata. */
     private static final int MAX_BLOCKS_PER_CHUNK = 128;
     /** The first files of a session get longer blocks than a merge of all has room for, so later ones leave slack. */
-    private static final int READ_BUFFER_BLOCKS_PER_FILE = 8;
+    private static final int READ_BUFFER_BLOCKS_PER_FILE = 16;
 
     private final NodeContext context;
     private final OwnerIdentity identity;
