@@ -1,5 +1,6 @@
 package io.spongepool.node;
 
+import io.spongepool.core.disk.DiskSettings;
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
@@ -7,7 +8,6 @@ import io.spongepool.node.local.LocalSettings;
 import io.spongepool.node.memory.PoolSettings;
 import io.spongepool.node.memory.SystemMemory;
 import io.spongepool.node.peer.PeerSettings;
-import io.spongepool.node.storage.disk.DiskSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -42,7 +42,6 @@ final class ComponentSettings {
 
     static DiskSettings createDiskSettings(NodeConfig config) {
         return new DiskSettings(
-                config.get(Settings.DISK_DIRECTORIES),
                 config.getLimit(Settings.DISK_SIZE),
                 config.get(Settings.DISK_RESERVE),
                 config.find(Settings.DISK_WRITE_RATE).orElse(0L),

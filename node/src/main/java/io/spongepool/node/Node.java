@@ -2,6 +2,7 @@ package io.spongepool.node;
 
 import io.spongepool.core.NodeCore;
 import io.spongepool.core.admin.AdminService;
+import io.spongepool.core.disk.SegmentStore;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.MemoryStore;
@@ -34,7 +35,7 @@ import io.spongepool.node.security.Credentials;
 import io.spongepool.node.selftest.SelfTest;
 import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
-import io.spongepool.node.storage.disk.CachedDiskStore;
+import io.spongepool.node.storage.disk.DiskDirectories;
 import io.spongepool.node.storage.memory.LazyFreeStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
@@ -92,13 +93,17 @@ final class Node {
         core = new CoreExecutor(fatalErrorHandler);
         NodeAllocator allocator = new NodeAllocator();
         MountRecord mounts = new MountRecord(memoryDirectory);
-        CachedDiskStore disk =
-                CachedDiskStore.open(ComponentSettings.createDiskSettings(config), mounts.guard, allocator, core);
+        SegmentStore disk = new SegmentStore(
+                new DiskDirectories(diskDirectories, mounts.guard, allocator, core).getFiles(),
+                ComponentSettings.createDiskSettings(config),
+                core,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                new OperatorLog());
         mounts.restoreFile();
         MemoryDirectory memoryFiles = new MemoryDirectory(
                 memoryDirectory,
                 () -> diskDirectories.stream()
-                        .filter(directory -> !disk.listFailedDirectories().contains(directory))
+                        .filter(directory -> !disk.getFailureReasons().containsKey(directory.toString()))
                         .toList());
         MetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
 

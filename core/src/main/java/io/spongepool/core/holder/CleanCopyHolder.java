@@ -9,11 +9,13 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.port.DiscardableStore;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CleanCopyHolder {
     private static final long UNWRITTEN = -1;
+    private static final int CHECKS_PER_TICK = 512;
+    private static final long MIN_PASS_INTERVAL_NANOS = 2 * Durations.SECOND;
 
     private static final class Copy {
         final Map<Long, Copy> ownerCopies;
@@ -51,6 +55,9 @@ final class CleanCopyHolder {
     private final Map<Long, OwnerCopies> owners = new LinkedHashMap<>();
     /** Oldest first. */
     private final Set<Copy> copies = new LinkedHashSet<>();
+
+    private final Queue<Copy> uncheckedCopies = new ArrayDeque<>();
+    private long nextPassNanos;
 
     CleanCopyHolder(NodeContext context, Capacity capacity) {
         this.context = context;
@@ -129,7 +136,21 @@ final class CleanCopyHolder {
         }
     }
 
-    void expireOwners() {
+    void onTick() {
+        expireOwners();
+        if (uncheckedCopies.isEmpty() && context.getNanos() >= nextPassNanos) {
+            nextPassNanos = context.getNanos() + MIN_PASS_INTERVAL_NANOS;
+            uncheckedCopies.addAll(copies);
+        }
+        for (int count = 0; count < CHECKS_PER_TICK && !uncheckedCopies.isEmpty(); count++) {
+            Copy copy = uncheckedCopies.remove();
+            if (copy.address != UNWRITTEN && copies.contains(copy) && !store.isResident(copy.address, copy.length)) {
+                freeCopy(copy);
+            }
+        }
+    }
+
+    private void expireOwners() {
         owners.values().removeIf(owner -> {
             if (owner.expiryNanos < context.getRunningNanos()) {
                 List.copyOf(owner.copies.values()).forEach(this::freeCopy);

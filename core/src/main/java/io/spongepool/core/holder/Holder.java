@@ -79,7 +79,7 @@ public final class Holder {
 
     public void onTick() {
         leases.expireLeases();
-        cleanCopies.expireOwners();
+        cleanCopies.onTick();
         admission.onTick();
         reclaimer.onTick();
         scrubber.onTick();

@@ -63,6 +63,7 @@ public final class Reclaimer {
         }
         cleanCopies.shrinkTo(getAdmissionLimitBytes() - capacity.getLentMemory().getUsedBytes());
         capacity.getLentMemory().setLimit(getAdmissionLimitBytes());
+        capacity.setSpareBytes(Math.max(0, getAdmissionLimitBytes() - capacity.getLentBytes()));
         boolean reclaiming = getUnreturnedBytes() > 0;
         if (reclaiming && reclaimStartNanos == Durations.NEVER) {
             reclaimStartNanos = context.getNanos();

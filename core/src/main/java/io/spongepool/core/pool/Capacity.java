@@ -97,6 +97,11 @@ public final class Capacity {
         writeQueue.startWrites();
     }
 
+    /** Sets the memory that may be lent and is not, in which the store can cache chunks of the disk tiers. */
+    public void setSpareBytes(long bytes) {
+        budget.setSpareBytes(bytes);
+    }
+
     /** Returns the memory for the node's own chunks, which displace clean copies. */
     public long getPoolFreeBytes() {
         return Math.max(0, poolLimitBytes - localMemory.getUsedBytes() - lentMemory.getUsedBytes());
@@ -166,7 +171,7 @@ public final class Capacity {
         context.metrics.set(Metric.LOCAL_MEMORY_BYTES, localMemory.getUsedBytes());
         context.metrics.set(Metric.LENT_BYTES, getLentBytes());
         context.metrics.set(Metric.CLEAN_COPY_BYTES, cleanCopyBytes.get());
-        context.metrics.set(Metric.LENT_RESIDENT_BYTES, getLentBytes());
+        context.metrics.set(Metric.LENT_RESIDENT_BYTES, getLentBytes() + disk.getUndroppedBytes());
         context.metrics.set(Metric.DISK_AVAILABLE_BYTES, getDiskFreeBytes());
         context.metrics.set(Metric.DISK_LENDABLE_BYTES, getLendableDiskBytes());
         context.metrics.set(Metric.DISK_WRITE_BYTES_PER_SECOND, disk.getWriteBytesPerSecond());

@@ -19,6 +19,7 @@ final class ReleaseBudget {
     private final CoreSettings settings;
     private final DiskStore disk;
     private long dirtyLimitBytes;
+    private long spareBytes;
     /** Exceeds the target after the target has fallen below the unwritten bytes. */
     private long ceilingBytes;
 
@@ -28,7 +29,12 @@ final class ReleaseBudget {
     }
 
     void setDirtyLimit(long bytes) {
-        dirtyLimitBytes = bytes;
+        dirtyLimitBytes = Math.min(bytes, Long.MAX_VALUE / 16);
+        applyTarget();
+    }
+
+    void setSpareBytes(long bytes) {
+        spareBytes = bytes;
         applyTarget();
     }
 
@@ -57,7 +63,7 @@ final class ReleaseBudget {
     /** Follows changes of the memory and of the disks' rate. */
     void applyTarget() {
         ceilingBytes = Math.max(getTargetBytes(), Math.min(ceilingBytes, disk.getUnwrittenBytes()));
-        disk.setCacheLimits(getWriteBackThresholdBytes(), raiseToMinimum(dirtyLimitBytes));
+        disk.setCacheLimits(getWriteBackThresholdBytes(), raiseToMinimum(2 * dirtyLimitBytes), spareBytes);
     }
 
     /** Above the target, new writes get a quarter of the disks' rate, so that no task waits for the whole excess. */

@@ -17,6 +17,8 @@ public interface ChunkCodec {
     record Input(Payload data, long nonce) {}
 
     /**
+     * How to encode.
+     *
      * @param compress whether to try compression; blocks that do not shrink stay as they are
      * @param key null for chunks that stay on this machine
      * @param addParity whether to compute checksums, and to add the XOR of the stored bytes as the last output

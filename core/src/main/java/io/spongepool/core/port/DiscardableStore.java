@@ -17,6 +17,9 @@ public interface DiscardableStore {
     /** Reads a range of the stored bytes. It fails if the kernel has taken any of them. */
     void read(long address, int offset, int length, Callback<Payload> callback);
 
+    /** Returns whether the kernel has taken none of the first {@code length} bytes of a slot. */
+    boolean isResident(long address, int length);
+
     /** Frees a slot once its pending reads have ended. */
     void free(long address);
 }

@@ -54,10 +54,16 @@ public interface DiskStore extends ChunkStore {
     boolean isInFailedDirectory(long address);
 
     /**
-     * Sets the unwritten bytes above which the store writes slots to disk, and the page cache that it may fill ahead of
-     * readers.
+     * Sets the unwritten bytes above which the store writes slots even to a busy disk, the page cache that it may fill
+     * ahead of readers, and the unused pool memory in which it may cache evicted slots.
      */
-    void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes);
+    void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes, long spareBytes);
+
+    /** Sets the bytes of tasks' own files in the directories, which count against the size cap. */
+    void setExternalBytes(long bytes);
+
+    /** Returns the bytes of evicted slots that the kernel has not yet dropped. */
+    long getUndroppedBytes();
 
     /** Returns an upper bound on the bytes that are only in memory. It reflects a write as soon as that call returns. */
     long getUnwrittenBytes();

@@ -76,7 +76,7 @@ public interface SegmentFiles {
     /** Fails if the directory is not the attached one or not writable. It causes no device I/O. */
     void takeSample(Callback<Sample> callback);
 
-    /** Writes one block of a temporary file to the device. */
+    /** Writes one block of a temporary file to the device. Any error of the device is {@code UNAVAILABLE}. */
     void writeTestBlock(Callback<Boolean> callback);
 
     /** Writes a temporary file of up to {@code maxFileBytes} for under a second. The result is in bytes per second. */

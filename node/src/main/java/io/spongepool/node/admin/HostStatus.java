@@ -3,7 +3,6 @@ package io.spongepool.node.admin;
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record HostStatus(
         Supplier<Map<Metric, Long>> peerMetrics,
-        Supplier<Map<Path, String>> failedDirectories,
+        Supplier<Map<String, String>> failedDirectories,
         @Nullable Instant credentialExpiry) {
     private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 

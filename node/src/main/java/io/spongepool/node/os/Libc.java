@@ -65,6 +65,14 @@ final class Libc {
     /** Returns the error number, and does not set {@code errno}. */
     static native int posix_fadvise(int descriptor, long offset, long length, int advice);
 
+    static native int fdatasync(int descriptor);
+
+    static native int flock(int descriptor, int operation);
+
+    static native long sendfile(int target, int source, long[] offset, long length);
+
+    static native int getdtablesize();
+
     static native int getpagesize();
 
     static native String strerror(int errno);

@@ -79,6 +79,20 @@ public final class MemoryMapping implements AutoCloseable {
                 || Libc.madvise(address + startOffset, endOffset - startOffset, advice.value) == 0;
     }
 
+    /** Returns false if a page of a range is known not to be in memory. Unlike a read, this does not mark it as used. */
+    public boolean isResident(int offset, int length) {
+        byte[] vector = new byte[(length + PAGE_BYTES - 1) / PAGE_BYTES];
+        return Libc.mincore(address + offset, length, vector) != 0 || countResidentPages(vector) == vector.length;
+    }
+
+    static int countResidentPages(byte[] mincoreVector) {
+        int pageCount = 0;
+        for (byte flags : mincoreVector) {
+            pageCount += flags & 1;
+        }
+        return pageCount;
+    }
+
     @Override
     public void close() {
         Libc.munmap(mappedAddress, mappedLength);

@@ -28,7 +28,10 @@ public final class NativeFile implements AutoCloseable {
     private static final int SEEK_HOLE = 4;
     private static final int ENXIO = 6;
     private static final int EAGAIN = 11;
+    private static final int EINVAL = 22;
     private static final int F_OFD_SETLK = 37;
+    private static final int LOCK_EX_NB = 6;
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
     private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
@@ -47,6 +50,11 @@ public final class NativeFile implements AutoCloseable {
         this.path = path;
         this.descriptor = (int)
                 Libc.invokeChecked("open", path, () -> Libc.open(path.toString(), flags | O_CLOEXEC, OWNER_READ_WRITE));
+    }
+
+    /** Returns the most descriptors that this process may have. */
+    public static int getDescriptorLimit() {
+        return Libc.getdtablesize();
     }
 
     /** Creates a file that only this user can access. It must not exist. */
@@ -80,7 +88,11 @@ public final class NativeFile implements AutoCloseable {
         try (Memory lock = new Memory(FileLockOwner.FLOCK_BYTES)) {
             lock.clear();
             lock.setShort(FileLockOwner.TYPE_OFFSET, FileLockOwner.F_WRLCK);
-            Libc.invokeChecked("fcntl", path, () -> Libc.fcntl(descriptor, F_OFD_SETLK, Pointer.nativeValue(lock)));
+            Libc.invokeChecked("fcntl", path, () -> {
+                int result = Libc.fcntl(descriptor, F_OFD_SETLK, Pointer.nativeValue(lock));
+                // Linux before 3.15 has only flock, which does not exclude POSIX locks.
+                return result == -1 && Native.getLastError() == EINVAL ? Libc.flock(descriptor, LOCK_EX_NB) : result;
+            });
             return true;
         } catch (ErrnoException e) {
             if (e.getErrno() == EAGAIN) {
@@ -138,6 +150,43 @@ public final class NativeFile implements AutoCloseable {
                 "sync_file_range",
                 path,
                 () -> Libc.sync_file_range(descriptor, offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT));
+    }
+
+    /** Submits the dirty pages of a range to the device. It leaves their errors to a later call. */
+    public void startWriteBack(long offset, long length) throws IOException {
+        Libc.invokeChecked(
+                "sync_file_range", path, () -> Libc.sync_file_range(descriptor, offset, length, SYNC_FILE_RANGE_WRITE));
+    }
+
+    public void syncData() throws IOException {
+        Libc.invokeChecked("fdatasync", path, () -> Libc.fdatasync(descriptor));
+    }
+
+    /** Moves the cached pages of a range to the active list by accessing them twice, without a copy. */
+    public void activateRange(long offset, long length) throws IOException {
+        try (NativeFile sink = open(Path.of("/dev/null"))) {
+            for (int pass = 0; pass < 2; pass++) {
+                Libc.invokeChecked(
+                        "sendfile",
+                        path,
+                        () -> Libc.sendfile(sink.descriptor, descriptor, new long[] {offset}, length));
+            }
+        }
+    }
+
+    /** Returns the bytes of a range that are in the page cache. */
+    public int countCachedBytes(int offset, int length) throws IOException {
+        int start = offset & -MemoryMapping.PAGE_BYTES;
+        int mappedBytes = offset + length - start;
+        byte[] vector = new byte[(mappedBytes - 1) / MemoryMapping.PAGE_BYTES + 1];
+        long address = Libc.invokeChecked(
+                "mmap", path, () -> Libc.mmap(0, mappedBytes, PROT_NONE, MAP_SHARED, descriptor, start));
+        try {
+            Libc.invokeChecked("mincore", path, () -> Libc.mincore(address, mappedBytes, vector));
+        } finally {
+            Libc.munmap(address, mappedBytes);
+        }
+        return Math.min(length, MemoryMapping.countResidentPages(vector) * MemoryMapping.PAGE_BYTES);
     }
 
     /** Makes reads through this descriptor fetch only the pages that they ask for. */

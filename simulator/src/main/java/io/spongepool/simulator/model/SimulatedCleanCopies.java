@@ -47,6 +47,11 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
     }
 
     @Override
+    public boolean isResident(long address, int length) {
+        return !droppedSlots.contains(getSlot(address));
+    }
+
+    @Override
     public void free(long address) {
         removeSlot(address);
     }

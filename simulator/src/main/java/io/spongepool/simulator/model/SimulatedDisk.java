@@ -176,7 +176,7 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
         }
         Payload data = node.process.createPayload(content);
         if (offset + length == getSlot(address).content.length()
-                ? loadedAddresses.remove(address) | cachedAddresses.contains(address)
+                ? loadedAddresses.remove(address) || cachedAddresses.contains(address)
                 : loadedAddresses.contains(address) || cachedAddresses.contains(address)) {
             node.process.scheduleWork(() -> callback.onSuccess(data));
         } else {
@@ -248,10 +248,18 @@ public final class SimulatedDisk extends SlotStore implements DiskStore {
     }
 
     @Override
-    public void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes) {
+    public void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes, long spareBytes) {
         thresholdBytes = writeBackThresholdBytes;
         this.readAheadBytes = readAheadBytes;
         startWriteBack();
+    }
+
+    @Override
+    public void setExternalBytes(long bytes) {}
+
+    @Override
+    public long getUndroppedBytes() {
+        return 0;
     }
 
     @Override

@@ -46,9 +46,10 @@ public final class LazyFreeStore implements DiscardableStore {
         this.allocator = allocator;
         this.workers = workers;
         this.core = core;
-        // Linux before 4.5 refuses the advice.
+        // Linux before 4.5 refuses the advice, and RHEL 7.9 accepts it and drops the page at once.
         try (MemoryMapping page = MemoryMapping.mapAnonymous(MemoryMapping.PAGE_BYTES, MemoryMapping.PAGE_BYTES)) {
-            supported = page.adviseRange(0, MemoryMapping.PAGE_BYTES, MemoryMapping.Advice.FREE);
+            ByteBuffer bytes = page.slice(0, 1).put(0, (byte) 1);
+            supported = page.adviseRange(0, MemoryMapping.PAGE_BYTES, MemoryMapping.Advice.FREE) && bytes.get(0) == 1;
         }
     }
 
@@ -100,6 +101,11 @@ public final class LazyFreeStore implements DiscardableStore {
                         callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "The kernel has taken the copy")));
             }
         });
+    }
+
+    @Override
+    public boolean isResident(long address, int length) {
+        return arenas.get((int) (address / ARENA_BYTES)).isResident((int) (address % ARENA_BYTES), length);
     }
 
     @Override

@@ -41,9 +41,12 @@ class LazyFreeStoreTest {
         byte[] bytes = StoreDriver.createBytes(MIB, 1);
         long address = writeBytes(bytes);
 
+        assertThat(store.isResident(address, MIB)).isTrue();
+
         // Reclaim has the same effect on the pages.
         store.adviseSlot(address + 64 * KIB, 64 * KIB, MemoryMapping.Advice.DONTNEED);
 
+        assertThat(store.isResident(address, MIB)).isFalse();
         assertThat(readRange(address, 0, 64 * KIB)).isEqualTo(Arrays.copyOf(bytes, 64 * KIB));
         assertThatThrownBy(() -> readRange(address, 0, 64 * KIB + 1)).hasMessageContaining("kernel has taken");
         assertThatThrownBy(() -> readRange(address, 128 * KIB - 1, KIB)).hasMessageContaining("kernel has taken");

@@ -1,12 +1,12 @@
-package io.spongepool.node.storage.disk;
+package io.spongepool.core.disk;
 
+import io.spongepool.core.common.Durations;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.TimeUnit;
 
-/** Detects other jobs' I/O on a device as the kernel's counters less the node's own bytes. Not thread-safe. */
+/** Detects other jobs' I/O on a device as the kernel's counters less the node's own bytes. */
 final class ContentionDetector {
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(1400);
+    private static final long WINDOW_NANOS = 1400 * Durations.MILLISECOND;
 
     /** The shares of the device above which it becomes contended, and below which it ceases to be. */
     private static final double ENTRY_SHARE = 0.25;

@@ -1,6 +1,5 @@
-package io.spongepool.node.storage.disk;
+package io.spongepool.core.disk;
 
-import static io.spongepool.node.storage.StoreDriver.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
@@ -9,6 +8,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ContentionDetectorTest {
+    private static final int MIB = 1 << 20;
+
     private final ContentionDetector detector = new ContentionDetector();
     private ContentionDetector.Sample sample = new ContentionDetector.Sample(0, 0, 0, 0, 0);
 

@@ -12,12 +12,15 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.netty.buffer.CompositeByteBuf;
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.disk.DiskAddress;
+import io.spongepool.core.disk.DiskSettings;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.node.os.TestMount;
-import io.spongepool.node.os.TmpfsDirectoryFactory;
+import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.StoreDriver;
 import io.spongepool.node.storage.StoreDriver.Chunk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -34,20 +36,23 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class CachedDiskStoreTest {
+/** The disk store on real files. */
+class NativeSegmentFilesTest {
+    private record Settings(List<Path> directories, DiskSettings store) {}
+
     private static final long WRITE_RATE = 200 * MIB;
 
     @TempDir
     Path root;
 
     private final StoreDriver driver = new StoreDriver();
-    private final MountGuard mountGuard = new MountGuard(Map.of(), "");
-    private CachedDiskStore store;
+    private OpenStore opened;
+    private DiskStore store;
 
     @AfterEach
     void closeStore() {
         if (store != null) {
-            store.close();
+            opened.close();
         }
         driver.close();
     }
@@ -146,7 +151,7 @@ class CachedDiskStoreTest {
         List<Chunk> chunks = driver.writeChunks(store, 16, MIB);
         assertThat(store.getUnwrittenBytes()).isEqualTo(16 * MIB);
 
-        store.setCacheLimits(4 * MIB, MIB);
+        store.setCacheLimits(4 * MIB, MIB, 0);
 
         await().atMost(TIMEOUT).until(() -> store.getUnwrittenBytes() == 4 * MIB);
         assertThat(findEvictedSlots(chunks)).isEmpty();
@@ -159,7 +164,7 @@ class CachedDiskStoreTest {
         assumeCacheCanBeDropped();
         startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
         List<Chunk> chunks = driver.writeChunks(store, 8, MIB);
-        store.setCacheLimits(Long.MAX_VALUE, 32 * MIB);
+        store.setCacheLimits(Long.MAX_VALUE, 32 * MIB, 0);
 
         // The kernel keeps a page to which it has a transient reference.
         await().atMost(TIMEOUT).untilAsserted(() -> {
@@ -192,20 +197,22 @@ class CachedDiskStoreTest {
         List<Chunk> chunks = driver.writeChunks(store, 4, MIB);
         Files.move(directory, root.resolve("moved"));
         Files.createFile(directory);
+        await().atMost(TIMEOUT).until(() -> countOpenFiles(root) == 0);
 
         evictChunk(chunks.get(0));
 
         assertThat(failedAddresses.join())
                 .containsExactlyInAnyOrderElementsOf(
                         chunks.stream().map(Chunk::address).toList());
-        assertThat(store.listFailedDirectories()).containsExactly(directory);
+        assertThat(opened.listFailedDirectories()).containsExactly(directory);
         assertThat(store.getUnwrittenBytes()).isZero();
     }
 
     @Test
     void lendsNoSpaceAboveUsageLimit() throws IOException {
         try (TestMount mount = TestMount.mountTmpfs(root.resolve("small"), 100 * MIB)) {
-            startStore(new DiskSettings(List.of(mount.getPath()), Long.MAX_VALUE, 0, WRITE_RATE, 85, TIMEOUT));
+            startStore(new Settings(
+                    List.of(mount.getPath()), new DiskSettings(Long.MAX_VALUE, 0, WRITE_RATE, 85, TIMEOUT)));
             driver.writeChunks(store, 80, MIB);
 
             assertThat(store.getLendableBytes()).isBetween(4L * MIB, 5L * MIB);
@@ -219,14 +226,10 @@ class CachedDiskStoreTest {
         Path second = root.resolve("b");
         startStore(createSettings(List.of(first, second), 64 * MIB, 0, WRITE_RATE));
         List<Chunk> restored = driver.writeChunks(store, 20, MIB).subList(5, 11);
-        store.close();
+        opened.close();
         Path foreignFile = Files.writeString(first.resolve("notes.txt"), "not a segment");
 
-        store = CachedDiskStore.open(
-                createSettings(List.of(second, first), 64 * MIB, 0, WRITE_RATE),
-                mountGuard,
-                driver.allocator,
-                driver.core);
+        openStore(createSettings(List.of(second, first), 64 * MIB, 0, WRITE_RATE));
         assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), MIB));
         assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), MIB));
         assertThat(store.restore(new DiskAddress(1, 0, MIB).encode(), MIB)).isFalse();
@@ -242,11 +245,11 @@ class CachedDiskStoreTest {
     @Test
     void writesBackRestoredChunksBeforeItReportsTheirEviction() throws IOException {
         assumeCacheCanBeDropped();
-        DiskSettings settings = createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE);
+        Settings settings = createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE);
         startStore(settings);
         List<Chunk> chunks = driver.writeChunks(store, 32, MIB);
-        store.close();
-        store = CachedDiskStore.open(settings, mountGuard, driver.allocator, driver.core);
+        opened.close();
+        openStore(settings);
         assertThat(chunks).allMatch(chunk -> store.restore(chunk.address(), MIB));
         store.finishRestore();
 
@@ -281,64 +284,15 @@ class CachedDiskStoreTest {
         Files.createFile(failing);
 
         driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
-        assertThat(store.listFailedDirectories()).containsExactly(failing);
+        assertThat(opened.listFailedDirectories()).containsExactly(failing);
 
         Files.delete(failing);
         Files.move(moved, failing);
-        await().atMost(TIMEOUT).until(() -> store.listFailedDirectories().isEmpty());
+        await().atMost(TIMEOUT).until(() -> opened.listFailedDirectories().isEmpty());
         int segmentCount = listSegments(failing).size();
         driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
         assertThat(listSegments(failing)).hasSizeGreaterThan(segmentCount);
         driver.verifyChunks(store, earlier);
-    }
-
-    @Test
-    void redirectsBlockedWritesAndKeepsTheirBuffersUntilTheyReturn(
-            @TempDir(factory = TmpfsDirectoryFactory.class) Path blockedDirectory) throws IOException {
-        assumeFalse(Files.getFileStore(root).equals(Files.getFileStore(blockedDirectory)), "needs two file systems");
-        List<Chunk> chunks;
-        synchronized (startStoreAndGetIoMonitor(List.of(blockedDirectory, root))) {
-            blockWriters();
-            chunks = driver.writeChunks(store, 16, MIB);
-
-            assertThat(store.listFailedDirectories()).containsExactly(blockedDirectory);
-            assertThat(driver.allocator.getUsedBytes()).isGreaterThanOrEqualTo(2 * MIB);
-            driver.verifyChunks(store, chunks);
-        }
-
-        await().atMost(TIMEOUT).until(() -> store.listFailedDirectories().isEmpty());
-        await().atMost(TIMEOUT).until(() -> listSegments(blockedDirectory).isEmpty());
-        driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
-        assertThat(listSegments(blockedDirectory)).isNotEmpty();
-        driver.verifyChunks(store, chunks);
-    }
-
-    @Test
-    void failsOperationsOfOnlyDirectoryWhileItIsBlocked(@TempDir(factory = TmpfsDirectoryFactory.class) Path directory)
-            throws IOException {
-        Object ioMonitor = startStoreAndGetIoMonitor(List.of(directory));
-        List<Chunk> chunks = driver.writeChunks(store, 12, MIB);
-        synchronized (ioMonitor) {
-            blockWriters();
-            CompletableFuture<Chunk> write = driver.startWrite(store, MIB, 0);
-            List<CompletableFuture<Payload>> reads = chunks.stream()
-                    .map(chunk -> driver.<Payload>startCall(callback -> store.read(chunk.address(), 0, MIB, callback)))
-                    .toList();
-
-            for (CompletableFuture<Payload> read : reads) {
-                assertThatThrownBy(read::join).hasMessageContainingAll("TIMEOUT", directory + " have timed out");
-            }
-            assertThatThrownBy(write::join).hasMessageContaining("1 of 1 have failed");
-            assertThat(driver.<Payload>startCall(
-                            callback -> store.read(chunks.get(0).address(), 0, 1, callback)))
-                    .failsWithin(TIMEOUT);
-            assertThat(store.getAvailableBytes()).isZero();
-            freeChunks(store, chunks.subList(1, 12));
-        }
-
-        await().atMost(TIMEOUT).until(() -> store.getAvailableBytes() == 31 * MIB);
-        await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(directory) < 2 * MIB);
-        driver.verifyChunks(store, chunks.subList(0, 1));
     }
 
     @Test
@@ -382,7 +336,7 @@ class CachedDiskStoreTest {
             Path filler = mount.fillFreeSpace();
 
             driver.verifyChunks(store, driver.writeChunks(store, 16, MIB));
-            assertThat(store.listFailedDirectories()).isEmpty();
+            assertThat(opened.listFailedDirectories()).isEmpty();
 
             Files.delete(filler);
             await().atMost(TIMEOUT).until(() -> {
@@ -395,10 +349,10 @@ class CachedDiskStoreTest {
     @Test
     void measuresWriteRateAndLeavesNoProbeFile() throws IOException {
         startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, 0));
+        long initialRate = 32 * MIB;
 
-        await().atMost(TIMEOUT)
-                .until(() -> store.getWriteBytesPerSecond() != new WriteRateEstimator().getBytesPerSecond());
-        assertThat(store.listFailedDirectories()).isEmpty();
+        await().atMost(TIMEOUT).until(() -> store.getWriteBytesPerSecond() != initialRate);
+        assertThat(opened.listFailedDirectories()).isEmpty();
         assertThat(listSegments(root)).isEmpty();
     }
 
@@ -424,24 +378,13 @@ class CachedDiskStoreTest {
                 .hasMessageContaining("listed more than once");
     }
 
-    /** Returns the monitor of the first directory's device, which each read from disk takes. */
-    private Object startStoreAndGetIoMonitor(List<Path> directories) throws IOException {
-        store = new CachedDiskStore(
-                createSettings(directories, 32 * MIB, 0, WRITE_RATE),
-                mountGuard,
-                Duration.ofSeconds(5),
-                driver.allocator,
-                driver.core);
-        store.finishRestore();
-        return store.volumes.get(0).getDevice().writeRate;
-    }
-
-    /** Occupies the first directory's writer threads until its device's monitor is released. */
-    private void blockWriters() {
-        DiskVolume volume = store.volumes.get(0);
-        IntStream.range(0, 64)
-                .forEach(index -> volume.writers.execute(
-                        () -> volume.getDevice().writeRate.recordRead(0)));
+    private static long countOpenFiles(Path directory) throws IOException {
+        Path descriptors = Path.of("/proc/self/fd");
+        long count = 0;
+        for (long descriptor : Directories.listFileNumbers(descriptors, "")) {
+            count += new File(descriptors + "/" + descriptor).getCanonicalPath().startsWith(directory + "/") ? 1 : 0;
+        }
+        return count;
     }
 
     private void assumeCacheCanBeDropped() throws IOException {
@@ -460,14 +403,19 @@ class CachedDiskStoreTest {
                 .join();
     }
 
-    private static DiskSettings createSettings(
-            List<Path> directories, long maxBytes, long reserveBytes, long writeRate) {
-        return new DiskSettings(directories, maxBytes, reserveBytes, writeRate, 100, Duration.ofMinutes(10));
+    private static Settings createSettings(List<Path> directories, long maxBytes, long reserveBytes, long writeRate) {
+        return new Settings(
+                directories, new DiskSettings(maxBytes, reserveBytes, writeRate, 100, Duration.ofMinutes(10)));
     }
 
-    private void startStore(DiskSettings settings) throws IOException {
-        store = CachedDiskStore.open(settings, mountGuard, driver.allocator, driver.core);
+    private void startStore(Settings settings) throws IOException {
+        openStore(settings);
         store.finishRestore();
+    }
+
+    private void openStore(Settings settings) throws IOException {
+        opened = new OpenStore(settings.directories(), settings.store(), driver);
+        store = opened.store;
     }
 
     private static List<Path> listSegments(Path directory) {
@@ -476,7 +424,7 @@ class CachedDiskStoreTest {
         for (var file : requireNonNull(directory.toFile().listFiles())) {
             if (file.isDirectory()) {
                 segments.addAll(listSegments(file.toPath()));
-            } else if (file.getName().startsWith(DiskSegment.FILE_PREFIX)) {
+            } else if (file.getName().startsWith(DiskDirectory.FILE_PREFIX)) {
                 segments.add(file.toPath());
             }
         }

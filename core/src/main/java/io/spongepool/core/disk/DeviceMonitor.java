@@ -1,0 +1,194 @@
+package io.spongepool.core.disk;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.SegmentFiles.Counters;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the rate that a device gives the node, and what other jobs do on it, from the kernel's counters. */
+final class DeviceMonitor {
+    /** Applies until the first sample, which normally arrives within a second. */
+    static final long INITIAL_BYTES_PER_SECOND = 32 << 20;
+
+    private static final long MIN_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
+    private static final long RATE_WINDOW_NANOS = Durations.SECOND;
+    private static final long MAX_RATE_AGE_NANOS = 600 * Durations.SECOND;
+    private static final int SMOOTHING_SAMPLE_COUNT = 5;
+
+    /** Shorter turns measure the device's latency and not its bandwidth. */
+    private static final long MIN_MEAN_TURN_BYTES = 512 << 10;
+
+    /** The share of the rate above which the node's pieces compete with transfers that it did not submit. */
+    private static final double SHARED_FRACTION = 0.1;
+
+    /** Cumulative counts of the node's own transfers. */
+    private static final class Totals {
+        long nanos = Durations.NEVER;
+        long busyNanos;
+        long turnCount;
+        long writtenBytes;
+        long readBytes;
+        long deviceBytes;
+
+        void copyFrom(Totals other) {
+            nanos = other.nanos;
+            busyNanos = other.busyNanos;
+            turnCount = other.turnCount;
+            writtenBytes = other.writtenBytes;
+            readBytes = other.readBytes;
+            deviceBytes = other.deviceBytes;
+        }
+    }
+
+    private final ContentionDetector contentionDetector = new ContentionDetector();
+    private final Totals totals = new Totals();
+    private final Totals rateWindowStart = new Totals();
+    private @Nullable Counters lastCounters;
+
+    // Since the last sample.
+    private long completedWriteBytes;
+    private long completedReadBytes;
+    private boolean probed;
+
+    private long submittedReadBytes;
+    private long totalCompletedReadBytes;
+    /** The part of the unwritten bytes that the kernel has presumably written. */
+    private long flushedBytes;
+
+    private boolean busy;
+    private long busyChangeNanos;
+    private long sampledBusyNanos;
+    private double unsubmittedBytesPerSecond;
+    private boolean shared;
+    private boolean contended;
+    private long bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+    private long totalBytesPerSecond;
+    private int rateSampleCount;
+    private long lastRateNanos;
+
+    long getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    /** Returns the rate of all jobs together when the device was last saturated, or 0. */
+    long getTotalBytesPerSecond() {
+        return totalBytesPerSecond;
+    }
+
+    /** Returns whether other jobs use a substantial part of the device. */
+    boolean isContended() {
+        return contended;
+    }
+
+    /** Returns whether other jobs or the kernel's own write-back make long transfers. */
+    boolean isShared() {
+        return shared;
+    }
+
+    /** A disk that was once slow is avoided, so only another probe would notice its recovery. */
+    boolean needsProbe(long nowNanos) {
+        return rateSampleCount == 0 || nowNanos - lastRateNanos > MAX_RATE_AGE_NANOS;
+    }
+
+    /** Makes the next rate sample replace the estimate. */
+    void discardSamples() {
+        rateSampleCount = 0;
+    }
+
+    void recordProbe() {
+        probed = true;
+    }
+
+    void recordTurn() {
+        totals.turnCount++;
+    }
+
+    void recordSubmission(boolean write, int bytes) {
+        submittedReadBytes += write ? 0 : bytes;
+    }
+
+    void recordCompletion(boolean write, int bytes) {
+        completedWriteBytes += write ? bytes : 0;
+        completedReadBytes += write ? 0 : bytes;
+    }
+
+    void setBusy(long nowNanos, boolean newBusy) {
+        totals.busyNanos += busy ? nowNanos - busyChangeNanos : 0;
+        busyChangeNanos = nowNanos;
+        busy = newBusy;
+    }
+
+    void addSample(long nowNanos, @Nullable Counters counters, long unwrittenBytes, long assumedBytesPerSecond) {
+        long intervalNanos = nowNanos - totals.nanos;
+        if (intervalNanos < MIN_INTERVAL_NANOS) {
+            return;
+        }
+        setBusy(nowNanos, busy);
+        totals.nanos = nowNanos;
+        totalCompletedReadBytes += completedReadBytes;
+        if (counters != null && lastCounters != null) {
+            attributeTransfers(counters, lastCounters, unwrittenBytes, intervalNanos);
+        } else {
+            totals.writtenBytes += completedWriteBytes;
+            totals.readBytes += completedReadBytes;
+        }
+        shared = counters != null && unsubmittedBytesPerSecond > SHARED_FRACTION * assumedBytesPerSecond;
+        contended = counters != null
+                && contentionDetector.addSample(
+                        new ContentionDetector.Sample(
+                                nowNanos,
+                                counters.readBytes() + counters.writtenBytes(),
+                                counters.busyMillis(),
+                                totals.writtenBytes + submittedReadBytes,
+                                totals.writtenBytes + totalCompletedReadBytes),
+                        assumedBytesPerSecond);
+        updateRate(!probed && totals.busyNanos - sampledBusyNanos >= intervalNanos / 10 * 9);
+        sampledBusyNanos = totals.busyNanos;
+        lastCounters = counters;
+        completedWriteBytes = 0;
+        completedReadBytes = 0;
+        probed = false;
+    }
+
+    void addRateSample(long nowNanos, double sampleBytesPerSecond) {
+        rateSampleCount = Math.min(rateSampleCount + 1, needsProbe(nowNanos) ? 2 : SMOOTHING_SAMPLE_COUNT);
+        lastRateNanos = nowNanos;
+        // Unlike an arithmetic mean, a geometric one soon corrects an estimate that is many times too high.
+        double factor = StrictMath.pow(sampleBytesPerSecond / bytesPerSecond, 1.0 / rateSampleCount);
+        bytesPerSecond = Math.max(1, Math.round(bytesPerSecond * factor));
+    }
+
+    /** The kernel writes the node's dirty pages too. Those writes count as the node's, each byte once. */
+    private void attributeTransfers(Counters counters, Counters previous, long unwrittenBytes, long intervalNanos) {
+        long deviceWrittenBytes = Math.max(0, counters.writtenBytes() - previous.writtenBytes());
+        long deviceReadBytes = Math.max(0, counters.readBytes() - previous.readBytes());
+        long pendingBytes = completedWriteBytes + unwrittenBytes;
+        flushedBytes = Math.min(flushedBytes, pendingBytes);
+        long ownBytes = Math.min(deviceWrittenBytes, pendingBytes - flushedBytes);
+        flushedBytes = probed ? flushedBytes : Math.max(0, flushedBytes + ownBytes - completedWriteBytes);
+        totals.writtenBytes += probed ? deviceWrittenBytes : ownBytes;
+        totals.readBytes += Math.min(deviceReadBytes, completedReadBytes);
+        totals.deviceBytes += deviceWrittenBytes + deviceReadBytes;
+        long unsubmittedBytes =
+                probed ? 0 : deviceWrittenBytes + deviceReadBytes - completedWriteBytes - completedReadBytes;
+        // The mean over about four samples cancels the pieces that were partly done at one of them.
+        unsubmittedBytesPerSecond =
+                Math.max(0, 0.75 * unsubmittedBytesPerSecond + 0.25e9 * unsubmittedBytes / intervalNanos);
+    }
+
+    /** A throttle's burst allowance and a drive's cache distort all but long periods of saturation. */
+    private void updateRate(boolean saturated) {
+        long nanos = totals.nanos - rateWindowStart.nanos;
+        if (saturated && nanos < RATE_WINDOW_NANOS) {
+            return;
+        }
+        long writtenBytes = totals.writtenBytes - rateWindowStart.writtenBytes;
+        long bytes = writtenBytes + totals.readBytes - rateWindowStart.readBytes;
+        if (saturated
+                && writtenBytes > bytes / 2
+                && bytes >= MIN_MEAN_TURN_BYTES * (totals.turnCount - rateWindowStart.turnCount)) {
+            addRateSample(totals.nanos, bytes * 1e9 / nanos);
+            totalBytesPerSecond = (long) ((totals.deviceBytes - rateWindowStart.deviceBytes) * 1e9 / nanos);
+        }
+        rateWindowStart.copyFrom(totals);
+    }
+}

@@ -1,0 +1,236 @@
+package io.spongepool.core.disk;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.SegmentFiles;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what one device transfers next. It gives one extent at a time a turn, so that a hard disk seeks rarely, and
+ * submits the extent in short pieces, so that another job's request waits for little. See journal/disk-scheduler.md.
+ */
+final class DeviceScheduler {
+    /** A turn of this duration spends 3% of it on a hard disk's seek. */
+    private static final long TURN_NANOS = 250 * Durations.MILLISECOND;
+
+    private static final int MIN_TURN_BYTES = 1 << 20;
+    private static final int MAX_TURN_BYTES = 64 << 20;
+
+    /** About as long as a seek. Two pieces keep the device busy. */
+    private static final long PIECE_NANOS = 7 * Durations.MILLISECOND;
+
+    private static final int MIN_PIECE_BYTES = 256 << 10;
+    private static final int MAX_PIECE_BYTES = 8 << 20;
+    private static final int MAX_PIECE_COUNT = 64;
+
+    /** During a reclaim, writes get this multiple of the reads' time, and of the usual queue depth on a shared disk. */
+    private static final int URGENT_WEIGHT = 8;
+
+    /** Pieces in one direction that make no progress for this long do not hold up the other direction. */
+    private static final long OVERDUE_NANOS = Durations.SECOND;
+
+    /** An idle disk leaves unwritten what it writes in this fraction of the write-back delay: by default, in 1 s. */
+    private static final int EARLY_WRITE_DIVISOR = 28;
+
+    /** The pieces of one direction that are in the device. */
+    private final class Direction {
+        int pieceCount;
+        long bytes;
+        long progressNanos;
+
+        boolean isOverdue() {
+            return pieceCount > 0 && context.getNanos() - progressNanos > OVERDUE_NANOS;
+        }
+    }
+
+    final List<Volume> volumes = new ArrayList<>();
+    final DeviceMonitor monitor = new DeviceMonitor();
+    private final DiskContext context;
+    private final Trigger dispatch;
+    private final Direction writes = new Direction();
+    private final Direction reads = new Direction();
+    private @Nullable Turn turn;
+    private long remainingTurnBytes;
+    private long lastUrgentNanos = Durations.NEVER;
+    /** The weighted bytes by which the writes are ahead of the reads. */
+    private long writeLeadBytes;
+
+    private long dirtyLimitBytes = Long.MAX_VALUE;
+    private boolean probing;
+
+    DeviceScheduler(DiskContext context) {
+        this.context = context;
+        this.dispatch = new Trigger(context.scheduler, this::dispatchPieces);
+    }
+
+    void requestDispatch() {
+        dispatch.request();
+    }
+
+    /** A configured rate is divided equally among the devices. */
+    long getWriteBytesPerSecond() {
+        long configuredRate = context.settings.writeBytesPerSecond();
+        return configuredRate > 0
+                ? Math.max(1, configuredRate / Math.max(1, context.devicesById.size()))
+                : monitor.getBytesPerSecond();
+    }
+
+    long getDirtyLimitBytes() {
+        return dirtyLimitBytes;
+    }
+
+    int getTurnBytes() {
+        return getBytesIn(TURN_NANOS, MIN_TURN_BYTES, MAX_TURN_BYTES);
+    }
+
+    /** Returns whether idle time should go to writes. Less unwritten data leaves the dirty limit to other jobs. */
+    boolean hasEarlyWrites() {
+        long nanos = context.settings.writeBackDelay().toNanos() / EARLY_WRITE_DIVISOR;
+        return !monitor.isContended() && sumUnwrittenBytes() > Durations.getBytesIn(nanos, getWriteBytesPerSecond());
+    }
+
+    void addSample(SegmentFiles.Sample sample) {
+        dirtyLimitBytes = sample.dirtyLimitBytes();
+        monitor.addSample(context.getNanos(), sample.counters(), sumUnwrittenBytes(), getWriteBytesPerSecond());
+    }
+
+    /** Returns whether the caller must measure the rate, during which the device gets no other writes. */
+    boolean tryStartProbe(long maxFileBytes) {
+        if (probing
+                || context.settings.writeBytesPerSecond() > 0
+                || maxFileBytes < MIN_TURN_BYTES
+                || writes.pieceCount + reads.pieceCount > 0
+                || !monitor.needsProbe(context.getNanos())) {
+            return false;
+        }
+        probing = true;
+        monitor.recordProbe();
+        return true;
+    }
+
+    /** {@code bytesPerSecond} is 0 after a failure. */
+    void finishProbe(long bytesPerSecond) {
+        probing = false;
+        monitor.recordProbe();
+        if (bytesPerSecond > 0) {
+            monitor.addRateSample(context.getNanos(), (double) bytesPerSecond);
+        }
+        requestDispatch();
+    }
+
+    private void dispatchPieces() {
+        while (hasRoom()) {
+            if (turn == null
+                    || getDirection(turn).isOverdue()
+                    || (turn.getKind().isEarly() && hasReads())) {
+                turn = selectTurn();
+                if (turn == null) {
+                    break;
+                }
+                remainingTurnBytes = getTurnBytes();
+                // The seek costs about one piece.
+                chargeTurn(turn, getPieceBytes());
+                monitor.recordTurn();
+            }
+            int bytes = submitPiece(turn);
+            remainingTurnBytes -= bytes;
+            if (bytes == 0 || remainingTurnBytes <= 0) {
+                turn = null;
+            }
+        }
+        monitor.setBusy(context.getNanos(), writes.pieceCount + reads.pieceCount > 0);
+    }
+
+    /** A disk divides its time by queued bytes, so beside other long transfers a shallow queue would get little of it. */
+    private boolean hasRoom() {
+        int pieceCount = (writes.isOverdue() ? 0 : writes.pieceCount) + (reads.isOverdue() ? 0 : reads.pieceCount);
+        long bytes = (writes.isOverdue() ? 0 : writes.bytes) + (reads.isOverdue() ? 0 : reads.bytes);
+        long limitBytes = 2L * getPieceBytes();
+        int weight = isReclaiming() ? URGENT_WEIGHT : 1;
+        if (monitor.isShared() || (weight > 1 && monitor.isContended())) {
+            limitBytes = Math.max(limitBytes, (long) weight * getTurnBytes());
+        }
+        return pieceCount < 2 || (pieceCount < weight * MAX_PIECE_COUNT && bytes + getPieceBytes() / 2 < limitBytes);
+    }
+
+    private @Nullable Turn selectTurn() {
+        WriteBackQueue.Candidate write = null;
+        if (!probing && !writes.isOverdue()) {
+            boolean aboveThreshold = context.getUnwrittenBytes() - writes.bytes > context.writeBackThresholdBytes;
+            boolean earlyWrites = hasEarlyWrites();
+            for (Volume volume : volumes) {
+                write = volume.writeBack.selectCandidate(write, aboveThreshold, earlyWrites);
+            }
+        }
+        if (write != null && write.getKind() == Turn.Kind.URGENT_WRITE) {
+            lastUrgentNanos = context.getNanos();
+        }
+        if (hasReads() && (write == null || write.getKind().isEarly() || writeLeadBytes > 0)) {
+            return context.readAhead.startTurn(this);
+        }
+        if (write != null || probing || reads.isOverdue() || monitor.isContended()) {
+            return write;
+        }
+        return context.readAhead.startEarlyTurn(this);
+    }
+
+    private int submitPiece(Turn current) {
+        boolean write = current.getKind().isWrite();
+        Direction direction = getDirection(current);
+        int bytes = current.submitPiece(getPieceBytes(), completedBytes -> {
+            direction.pieceCount--;
+            direction.bytes -= completedBytes;
+            direction.progressNanos = context.getNanos();
+            monitor.recordCompletion(write, completedBytes);
+            requestDispatch();
+        });
+        if (bytes > 0) {
+            if (direction.pieceCount++ == 0) {
+                direction.progressNanos = context.getNanos();
+            }
+            direction.bytes += bytes;
+            monitor.recordSubmission(write, bytes);
+            chargeTurn(current, bytes);
+        }
+        return bytes;
+    }
+
+    private void chargeTurn(Turn current, long bytes) {
+        long weight = isReclaiming() ? URGENT_WEIGHT : 1;
+        writeLeadBytes += current.getKind().isWrite() ? bytes : -weight * bytes;
+        writeLeadBytes = Math.max(-weight * getTurnBytes(), Math.min(getTurnBytes(), writeLeadBytes));
+    }
+
+    private boolean hasReads() {
+        return !reads.isOverdue() && context.readAhead.hasQueuedWindows(this);
+    }
+
+    private boolean isReclaiming() {
+        return context.getNanos() - lastUrgentNanos < URGENT_WEIGHT * TURN_NANOS;
+    }
+
+    private Direction getDirection(Turn current) {
+        return current.getKind().isWrite() ? writes : reads;
+    }
+
+    private int getPieceBytes() {
+        return getBytesIn(PIECE_NANOS, MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+    }
+
+    /** Uses the rate of all jobs together. Otherwise a busy disk would get shorter turns, and become slower still. */
+    private int getBytesIn(long nanos, int minBytes, int maxBytes) {
+        long rate = Math.max(getWriteBytesPerSecond(), monitor.getTotalBytesPerSecond());
+        return (int) Math.max(minBytes, Math.min(maxBytes, Durations.getBytesIn(nanos, rate))) & -DiskStore.BLOCK_BYTES;
+    }
+
+    private long sumUnwrittenBytes() {
+        long bytes = 0;
+        for (Volume volume : volumes) {
+            bytes += volume.writeBack.getUnwrittenBytes();
+        }
+        return bytes;
+    }
+}

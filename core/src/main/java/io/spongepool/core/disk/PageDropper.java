@@ -1,0 +1,136 @@
+package io.spongepool.core.disk;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.common.Trigger;
+import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.Scheduler;
+import io.spongepool.core.port.SegmentFiles.Range;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Drops ranges from the page cache, and repeats that for evicted slots until the kernel confirms it. */
+final class PageDropper {
+    /** The kernel drops a large page only whole, so repeats cover the neighbors: first those of one write, then all. */
+    private static final List<Integer> ALIGNMENTS = List.of(DiskStore.BLOCK_BYTES, 256 << 10, 2 << 20);
+
+    private static final class Drops {
+        final RangeSet ranges = new RangeSet();
+        final List<Runnable> callbacks = new ArrayList<>();
+        int attemptCount;
+        long residentBytes;
+    }
+
+    private final Scheduler scheduler;
+    private final Trigger flush;
+    private final Map<Segment, Drops> newEvictions = new LinkedHashMap<>();
+    private final Map<Segment, Drops> newReleases = new LinkedHashMap<>();
+    private final Map<Segment, Drops> undroppedEvictions = new LinkedHashMap<>();
+    private final Set<Segment> repeatingSegments = new HashSet<>();
+    private long undroppedBytes;
+
+    PageDropper(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.flush = new Trigger(scheduler, this::startNewDrops);
+    }
+
+    /** Returns the cached bytes of evicted slots. */
+    long getUndroppedBytes() {
+        return undroppedBytes;
+    }
+
+    /** {@code onComplete} runs after the first attempt. */
+    void evictRange(Segment segment, Range range, Runnable onComplete) {
+        Drops drops = newEvictions.computeIfAbsent(segment, unused -> new Drops());
+        drops.ranges.add(range);
+        drops.callbacks.add(onComplete);
+        flush.request();
+    }
+
+    /** Makes one attempt at a range that a read has brought into the page cache. */
+    void releaseRange(Segment segment, Range range) {
+        newReleases.computeIfAbsent(segment, unused -> new Drops()).ranges.add(range);
+        flush.request();
+    }
+
+    /** Stops the repeats for a range that is about to be read. */
+    void keepRange(Segment segment, Range range) {
+        Drops drops = undroppedEvictions.get(segment);
+        if (drops != null) {
+            drops.ranges.remove(range);
+        }
+    }
+
+    void removeSegment(Segment segment) {
+        Drops drops = undroppedEvictions.remove(segment);
+        undroppedBytes -= drops == null ? 0 : drops.residentBytes;
+    }
+
+    void repeatDrops() {
+        undroppedEvictions.forEach((segment, drops) -> {
+            if (repeatingSegments.add(segment)) {
+                long previousBytes = drops.residentBytes;
+                drops.attemptCount = Math.min(drops.attemptCount + 1, ALIGNMENTS.size() - 1);
+                dropRanges(segment, alignRanges(drops), true, () -> {
+                    repeatingSegments.remove(segment);
+                    if (drops.equals(undroppedEvictions.get(segment))) {
+                        drops.residentBytes -= previousBytes;
+                        undroppedBytes -= previousBytes;
+                        undroppedEvictions.values().removeIf(other -> other.residentBytes == 0);
+                    }
+                });
+            }
+        });
+    }
+
+    private static List<Range> alignRanges(Drops drops) {
+        int alignment = ALIGNMENTS.get(drops.attemptCount);
+        RangeSet aligned = new RangeSet();
+        for (Range range : drops.ranges.takeRanges()) {
+            int offset = range.offset() & -alignment;
+            aligned.add(new Range(offset, ((range.getEnd() + alignment - 1) & -alignment) - offset));
+        }
+        return aligned.takeRanges();
+    }
+
+    private void startNewDrops() {
+        newEvictions.forEach((segment, drops) ->
+                dropRanges(segment, drops.ranges.takeRanges(), true, () -> drops.callbacks.forEach(Runnable::run)));
+        newReleases.forEach((segment, drops) -> dropRanges(segment, drops.ranges.takeRanges(), false, () -> {}));
+        newEvictions.clear();
+        newReleases.clear();
+    }
+
+    private void dropRanges(Segment segment, List<Range> ranges, boolean repeated, Runnable onComplete) {
+        if (segment.writeBackFailed || segment.liveRanges.isEmpty() || ranges.isEmpty()) {
+            scheduler.schedule(0, onComplete);
+            return;
+        }
+        segment.volume.drops.<Map<Range, Integer>>runCall(
+                callback -> segment.volume.files.drop(segment.id, ranges, callback),
+                Callback.of(
+                        residentBytesByRange -> {
+                            if (repeated && !segment.liveRanges.isEmpty()) {
+                                residentBytesByRange.forEach((range, bytes) -> addUndropped(segment, range, bytes));
+                            }
+                            onComplete.run();
+                        },
+                        // A deleted file has no pages, and a read reports any other error.
+                        failure -> onComplete.run()));
+    }
+
+    private void addUndropped(Segment segment, Range range, int bytes) {
+        Drops drops = undroppedEvictions.computeIfAbsent(segment, unused -> new Drops());
+        // A widened range includes pooled neighbors, which need no repeat themselves.
+        for (int offset = segment.pooledRanges.findNextGap(range.offset()); offset < range.getEnd(); ) {
+            int end = Math.min(range.getEnd(), segment.pooledRanges.findNextMember(offset));
+            drops.ranges.add(new Range(offset, end - offset));
+            offset = segment.pooledRanges.findNextGap(end);
+        }
+        drops.residentBytes += bytes;
+        undroppedBytes += bytes;
+    }
+}

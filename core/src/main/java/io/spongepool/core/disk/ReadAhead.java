@@ -1,0 +1,298 @@
+package io.spongepool.core.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.Scheduler;
+import io.spongepool.core.port.SegmentFiles.Range;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads long windows of evicted slots into the page cache, so that a merge of many streams seeks rarely. The kernel's
+ * own read-ahead is too short for that. While the pool has spare memory, it also keeps slots that were read, and loads
+ * the rest of a segment in the disk's idle time.
+ */
+final class ReadAhead {
+    private static final int MIN_WINDOW_BYTES = 128 << 10;
+    /** The windows of a merge's first runs leave room for at least this many others. */
+    private static final int MIN_SHARE_COUNT = 8;
+    /** Windows shrink only as readers arrive, so together they may exceed the budget by this factor. */
+    private static final int MAX_OVERCOMMIT_FACTOR = 2;
+
+    private static final long IDLE_NANOS = 30 * Durations.SECOND;
+    /** Requests arrive slightly out of order, so a window outlives the read of its last byte. */
+    private static final long FINISHED_IDLE_NANOS = Durations.SECOND;
+
+    private record WaitingRead(int end, Runnable start) {}
+
+    private final class Window implements Turn {
+        final Segment segment;
+        final Range range;
+        final Kind kind;
+        final List<WaitingRead> waitingReads = new ArrayList<>();
+        final RangeSet loadedRanges = new RangeSet();
+        int submittedEnd;
+        int loadedEnd;
+        int unreadBytes;
+        boolean finished;
+        long lastUseNanos;
+
+        Window(Segment segment, Range range, Kind kind) {
+            this.segment = segment;
+            this.range = range;
+            this.kind = kind;
+            submittedEnd = range.offset();
+            loadedEnd = range.offset();
+        }
+
+        @Override
+        public Kind getKind() {
+            return kind;
+        }
+
+        @Override
+        public int submitPiece(int maxBytes, IntConsumer onComplete) {
+            Range piece = new Range(submittedEnd, Math.min(maxBytes, range.getEnd() - submittedEnd));
+            if (piece.length() == 0 || (kind == Kind.EARLY_READ && !tryRetainRange(segment, piece, spareBytes))) {
+                return 0;
+            }
+            submittedEnd = piece.getEnd();
+            // The waiting reads report an error in their own ranges.
+            Runnable finishPiece = () -> {
+                loadedRanges.add(piece);
+                loadedEnd = loadedRanges.findNextGap(range.offset());
+                lastUseNanos = scheduler.getNanos();
+                List<WaitingRead> ready = waitingReads.stream()
+                        .filter(read -> read.end() <= loadedEnd)
+                        .toList();
+                waitingReads.removeIf(read -> read.end() <= loadedEnd);
+                ready.forEach(read -> read.start().run());
+                onComplete.accept(piece.length());
+            };
+            if (segment.volume.loads.isStalled() || segment.liveRanges.isEmpty()) {
+                scheduler.schedule(0, finishPiece);
+            } else {
+                segment.volume.loads.<Boolean>runCall(
+                        callback -> segment.volume.files.load(segment.id, piece, callback),
+                        Callback.of(unused -> finishPiece.run(), failure -> finishPiece.run()));
+            }
+            return piece.length();
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final PageDropper dropper;
+    private final Map<Segment, NavigableMap<Integer, Window>> windowsBySegment = new LinkedHashMap<>();
+    private final Map<DeviceScheduler, Queue<Window>> queuesByDevice = new LinkedHashMap<>();
+    /** The offset at which idle time continues each segment that is being read. */
+    private final Map<Segment, Integer> earlyOffsetsBySegment = new LinkedHashMap<>();
+    /** The evicted ranges that are cached in spare memory, oldest segment first. */
+    private final Map<Segment, RangeSet> retainedRangesBySegment = new LinkedHashMap<>();
+
+    private long budgetBytes = 16 << 20;
+    private long spareBytes;
+    private long retainedBytes;
+    private long unreadBytes;
+    private int unfinishedCount;
+
+    ReadAhead(Scheduler scheduler, PageDropper dropper) {
+        this.scheduler = scheduler;
+        this.dropper = dropper;
+    }
+
+    void setLimits(long newBudgetBytes, long newSpareBytes) {
+        budgetBytes = newBudgetBytes;
+        spareBytes = newSpareBytes;
+        while (retainedBytes > spareBytes) {
+            Segment segment = retainedRangesBySegment.keySet().iterator().next();
+            takeRetainedRanges(segment).forEach(range -> dropper.releaseRange(segment, range));
+            earlyOffsetsBySegment.remove(segment);
+        }
+    }
+
+    /** Runs {@code start} once {@code range} of {@code slot} is cached. Only sequential reads get a long window. */
+    void scheduleRead(Segment segment, Range slot, Range range, Runnable start) {
+        NavigableMap<Integer, Window> windows = windowsBySegment.computeIfAbsent(segment, unused -> new TreeMap<>());
+        int end = (range.getEnd() + DiskStore.BLOCK_BYTES - 1) & -DiskStore.BLOCK_BYTES;
+        Window window = null;
+        for (int offset = range.offset() & -DiskStore.BLOCK_BYTES; offset < end; offset = window.range.getEnd()) {
+            Map.Entry<Integer, Window> previous = windows.floorEntry(offset);
+            int previousEnd = previous == null ? -1 : previous.getValue().range.getEnd();
+            window = previous != null && previousEnd > offset
+                    ? previous.getValue()
+                    : addWindow(segment, windows, offset, end, offset == slot.offset() || offset == previousEnd);
+            consumeRange(window, Math.max(offset, range.offset()), Math.min(window.range.getEnd(), end));
+        }
+        if (window == null || window.loadedEnd >= end) {
+            start.run();
+        } else {
+            window.waitingReads.add(new WaitingRead(end, start));
+        }
+    }
+
+    /** A slot is usually read once, and its pages would displace the pool's. */
+    void finishSlot(Segment segment, Range slot) {
+        if (!segment.pooledRanges.contains(slot) && !tryRetainRange(segment, slot, spareBytes / 2)) {
+            RangeSet ranges = retainedRangesBySegment.get(segment);
+            if (ranges != null) {
+                retainedBytes -= ranges.getByteCount();
+                ranges.remove(slot);
+                retainedBytes += ranges.getByteCount();
+            }
+            dropper.releaseRange(segment, slot);
+        }
+    }
+
+    boolean hasQueuedWindows(DeviceScheduler device) {
+        Queue<Window> queue = queuesByDevice.get(device);
+        while (queue != null
+                && !queue.isEmpty()
+                && queue.element().submittedEnd == queue.element().range.getEnd()) {
+            queue.remove();
+        }
+        return queue != null && !queue.isEmpty();
+    }
+
+    /** Requires {@link #hasQueuedWindows}. */
+    Turn startTurn(DeviceScheduler device) {
+        return requireNonNull(queuesByDevice.get(device)).element();
+    }
+
+    /** Returns the next evicted extent of the segment that has waited longest, if it fits in the spare memory. */
+    @Nullable
+    Turn startEarlyTurn(DeviceScheduler device) {
+        if (earlyOffsetsBySegment.isEmpty() || retainedBytes + device.getTurnBytes() > spareBytes) {
+            return null;
+        }
+        for (Segment segment : List.copyOf(earlyOffsetsBySegment.keySet())) {
+            if (segment.volume.device.equals(device)) {
+                int offset = findEvictedOffset(segment, requireNonNull(earlyOffsetsBySegment.remove(segment)));
+                if (offset != Integer.MAX_VALUE) {
+                    int length = Math.min(device.getTurnBytes(), findEvictedEnd(segment, offset) - offset);
+                    earlyOffsetsBySegment.put(segment, offset + length);
+                    return new Window(segment, new Range(offset, length), Turn.Kind.EARLY_READ);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Forgets idle windows, and releases the pages that nobody has read. */
+    void onTick() {
+        long nowNanos = scheduler.getNanos();
+        windowsBySegment.values().removeIf(windows -> {
+            windows.values().removeIf(window -> {
+                // A read that spans two windows waits for the second.
+                Window next = windows.get(window.range.getEnd());
+                boolean expired = window.loadedEnd == window.range.getEnd()
+                        && (next == null || next.loadedEnd > next.range.offset())
+                        && nowNanos - window.lastUseNanos > (window.finished ? FINISHED_IDLE_NANOS : IDLE_NANOS);
+                if (expired) {
+                    finishWindow(window);
+                    finishSlot(window.segment, window.range);
+                }
+                return expired;
+            });
+            return windows.isEmpty();
+        });
+        queuesByDevice.keySet().forEach(DeviceScheduler::requestDispatch);
+    }
+
+    void removeSegment(Segment segment) {
+        takeRetainedRanges(segment);
+        earlyOffsetsBySegment.remove(segment);
+        NavigableMap<Integer, Window> windows = windowsBySegment.remove(segment);
+        if (windows != null) {
+            windows.values().forEach(this::finishWindow);
+        }
+    }
+
+    private Window addWindow(
+            Segment segment, NavigableMap<Integer, Window> windows, int offset, int minEnd, boolean sequential) {
+        DeviceScheduler device = segment.volume.device;
+        long totalBytes = budgetBytes + Math.max(0, spareBytes - retainedBytes);
+        long shareBytes = unreadBytes > MAX_OVERCOMMIT_FACTOR * totalBytes
+                ? 0
+                : totalBytes / Math.max(MIN_SHARE_COUNT, unfinishedCount);
+        int length = (int) Math.max(MIN_WINDOW_BYTES, Math.min(shareBytes, device.getTurnBytes()));
+        int end = sequential
+                ? Math.max(
+                        minEnd, Math.min(offset + (length & -DiskStore.BLOCK_BYTES), findEvictedEnd(segment, offset)))
+                : minEnd;
+        end = Math.min(end, Objects.requireNonNullElse(windows.higherKey(offset), end));
+        Window window = new Window(segment, new Range(offset, end - offset), Turn.Kind.READ);
+        windows.put(offset, window);
+        window.unreadBytes = end - offset;
+        unreadBytes += window.unreadBytes;
+        unfinishedCount++;
+        dropper.keepRange(segment, window.range);
+        queuesByDevice.computeIfAbsent(device, unused -> new ArrayDeque<>()).add(window);
+        if (sequential && spareBytes > 0) {
+            earlyOffsetsBySegment.merge(segment, end, Math::min);
+        }
+        device.requestDispatch();
+        return window;
+    }
+
+    /** Returns the first offset from {@code startOffset} on that is only on disk, or {@code Integer.MAX_VALUE}. */
+    private int findEvictedOffset(Segment segment, int startOffset) {
+        RangeSet retainedRanges = retainedRangesBySegment.getOrDefault(segment, segment.pooledRanges);
+        int offset = startOffset;
+        for (int previous = -1; offset != previous && offset != Integer.MAX_VALUE; ) {
+            previous = offset;
+            offset = segment.liveRanges.findNextMember(
+                    retainedRanges.findNextGap(segment.pooledRanges.findNextGap(offset)));
+        }
+        return offset;
+    }
+
+    private static int findEvictedEnd(Segment segment, int offset) {
+        return Math.min(segment.liveRanges.findNextGap(offset), segment.pooledRanges.findNextMember(offset));
+    }
+
+    private void consumeRange(Window window, int offset, int end) {
+        int bytes = Math.min(window.unreadBytes, end - offset);
+        window.unreadBytes -= bytes;
+        unreadBytes -= bytes;
+        window.lastUseNanos = scheduler.getNanos();
+        if (end == window.range.getEnd()) {
+            finishWindow(window);
+        }
+    }
+
+    private void finishWindow(Window window) {
+        unfinishedCount -= window.finished ? 0 : 1;
+        unreadBytes -= window.unreadBytes;
+        window.unreadBytes = 0;
+        window.finished = true;
+    }
+
+    private boolean tryRetainRange(Segment segment, Range range, long limitBytes) {
+        if (retainedBytes + range.length() > limitBytes || segment.liveRanges.isEmpty()) {
+            return false;
+        }
+        RangeSet ranges = retainedRangesBySegment.computeIfAbsent(segment, unused -> new RangeSet());
+        retainedBytes -= ranges.getByteCount();
+        ranges.add(range);
+        retainedBytes += ranges.getByteCount();
+        return true;
+    }
+
+    private List<Range> takeRetainedRanges(Segment segment) {
+        RangeSet ranges = Objects.requireNonNullElseGet(retainedRangesBySegment.remove(segment), RangeSet::new);
+        retainedBytes -= ranges.getByteCount();
+        return ranges.takeRanges();
+    }
+}

@@ -1,0 +1,51 @@
+package io.spongepool.core.disk;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.SegmentFiles.Range;
+
+/**
+ * An append-only file of slots. A range is written once and never reused: freed ranges become holes, and the file is
+ * deleted when none is live.
+ */
+final class Segment {
+    final long id;
+
+    /** The freed ranges that are not yet holes. */
+    final RangeSet freedRanges = new RangeSet();
+    /** The allocated slots. */
+    final RangeSet liveRanges = new RangeSet();
+    /** The slots that are pool memory or not yet evicted, as far as the store knows. */
+    final RangeSet pooledRanges = new RangeSet();
+    /** The pooled slots that are on disk, and that a scan by another job would push out of the page cache. */
+    final RangeSet inactiveRanges = new RangeSet();
+
+    Volume volume;
+    /** The end of the ranges that were assigned to writes. */
+    int appendOffset;
+    /** The file system space that the file occupies. */
+    int occupiedBytes;
+
+    long lastAppendNanos = Durations.NEVER;
+
+    /** False while the file is presumed to be in a directory that could not be listed. */
+    boolean located = true;
+    /** Pages outside the write-back queue may be dirty, after a restart or a timeout. */
+    boolean hasUntrackedPages;
+    /** The disk has refused some of its pages, which must therefore stay in the page cache. */
+    boolean writeBackFailed;
+
+    Segment(Volume volume, long id) {
+        this.volume = volume;
+        this.id = id;
+    }
+
+    long getAddress(Range slot) {
+        return new DiskAddress(id, slot.offset(), slot.length()).encode();
+    }
+
+    void addOccupiedBytes(int delta) {
+        int bytes = Math.max(delta, -occupiedBytes);
+        occupiedBytes += bytes;
+        volume.occupiedBytes += bytes;
+    }
+}

@@ -1,0 +1,414 @@
+package io.spongepool.core.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.EventLog;
+import io.spongepool.core.port.Scheduler;
+import io.spongepool.core.port.SegmentFiles;
+import io.spongepool.core.port.SegmentFiles.Range;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+
+/** Slots in append-only segment files of several directories, and in their page cache. See journal/pool-memory.md. */
+public final class SegmentStore implements DiskStore {
+    private static final long TICK_NANOS = 250 * Durations.MILLISECOND;
+
+    /** The tick of an empty store, the interval of the slower periodic work, and the most that a pause counts. */
+    private static final long PASS_NANOS = Durations.SECOND;
+
+    private static final long MAX_ACTIVATED_BYTES_PER_PASS = 1L << 30;
+
+    /** The pending reads of a slot, which a hole would fill with zeros. */
+    private static final class Pin {
+        int readCount;
+        boolean freed;
+    }
+
+    private final DiskContext context;
+    private final Map<Long, Pin> pinsByAddress = new HashMap<>();
+    private final Set<Long> unlocatedAddresses = new LinkedHashSet<>();
+    private long lastTickNanos;
+    private long lastPassNanos = Durations.NEVER;
+    private long tickSequence;
+    private boolean idle;
+
+    private volatile boolean hasSlots;
+
+    public SegmentStore(
+            List<? extends SegmentFiles> directories,
+            DiskSettings settings,
+            Scheduler scheduler,
+            RandomGenerator random,
+            EventLog eventLog) {
+        context = new DiskContext(settings, scheduler, random, eventLog);
+        directories.forEach(files -> context.volumes.add(new Volume(context, files)));
+        hasSlots = !context.segmentsById.isEmpty();
+    }
+
+    /** Returns the cause for each directory that is skipped after an error other than lack of space. Thread-safe. */
+    public Map<String, String> getFailureReasons() {
+        return context.getFailureReasons();
+    }
+
+    /** Thread-safe. */
+    public boolean hasSlots() {
+        return hasSlots;
+    }
+
+    @Override
+    public void setListener(Listener listener) {
+        context.setListener(listener);
+    }
+
+    @Override
+    public void write(Payload data, long streamId, Callback<Long> callback) {
+        Objects.checkIndex(data.length(), CoreSettings.MAX_CHUNK_BYTES + 1);
+        if (idle) {
+            hasSlots = true;
+            scheduleTick(false);
+        }
+        context.writer.submitWrite(data, streamId, callback);
+    }
+
+    @Override
+    public void read(long address, int offset, int length, Callback<Payload> callback) {
+        DiskAddress slot = DiskAddress.decode(address);
+        Segment segment = getSegment(slot);
+        Range range = pinRange(address, offset, length);
+        if (segment.pooledRanges.contains(range)) {
+            readPinnedRange(address, range, callback);
+            return;
+        }
+        Callback<Payload> completion = Callback.of(
+                data -> {
+                    if (offset + length > slot.length() - BLOCK_BYTES) {
+                        context.readAhead.finishSlot(segment, slot.toRange());
+                    }
+                    callback.onSuccess(data);
+                },
+                callback::onFailure);
+        Runnable start = () -> {
+            if (segment.volume.loads.isStalled()) {
+                rejectRead(address, segment.volume.loads.timeout, callback);
+            } else {
+                readPinnedRange(address, range, completion);
+            }
+        };
+        context.readAhead.scheduleRead(segment, slot.toRange(), range, start);
+    }
+
+    @Override
+    public void readCached(long address, int offset, int length, Callback<Payload> callback) {
+        readPinnedRange(address, pinRange(address, offset, length), callback);
+    }
+
+    @Override
+    public void evict(long address, boolean urgent, Runnable onComplete) {
+        DiskAddress slot = DiskAddress.decode(address);
+        Segment segment = getSegment(slot);
+        Range range = slot.toRange();
+        segment.volume.writeBack.waitForSlot(segment, range, urgent, written -> {
+            markEvicted(segment, range);
+            // A dirty page stays, and is dropped by a repeat once the disk has recovered.
+            if (segment.liveRanges.contains(range)) {
+                context.dropper.evictRange(segment, range, onComplete);
+            } else {
+                onComplete.run();
+            }
+        });
+    }
+
+    /** The kernel drops the pages of a slot in the order in which they were written, so the first one decides. */
+    @Override
+    public void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback) {
+        Map<Segment, List<DiskAddress>> slotsBySegment = new LinkedHashMap<>();
+        for (long address : addresses) {
+            DiskAddress slot = DiskAddress.decode(address);
+            slotsBySegment
+                    .computeIfAbsent(getSegment(slot), unused -> new ArrayList<>())
+                    .add(slot);
+        }
+        List<Long> evictedAddresses = new ArrayList<>();
+        Set<Segment> pendingSegments = new HashSet<>(slotsBySegment.keySet());
+        Consumer<Segment> finishSegment = segment -> {
+            if (pendingSegments.remove(segment) && pendingSegments.isEmpty()) {
+                callback.accept(evictedAddresses);
+            }
+        };
+        if (addresses.isEmpty()) {
+            context.scheduler.schedule(0, () -> callback.accept(evictedAddresses));
+        }
+        slotsBySegment.forEach((segment, slots) -> segment.volume.drops.<boolean[]>runCall(
+                result -> segment.volume.files.findResidentPages(
+                        segment.id, slots.stream().mapToInt(DiskAddress::offset).toArray(), result),
+                Callback.of(
+                        resident -> {
+                            for (int index = 0; index < slots.size(); index++) {
+                                if (!resident[index]) {
+                                    markEvicted(segment, slots.get(index).toRange());
+                                    evictedAddresses.add(slots.get(index).encode());
+                                }
+                            }
+                            finishSegment.accept(segment);
+                        },
+                        failure -> finishSegment.accept(segment))));
+    }
+
+    @Override
+    public boolean isCached(long address) {
+        DiskAddress slot = DiskAddress.decode(address);
+        Segment segment = getSegment(slot);
+        boolean cached = segment.volume.files.getInitialState().segmentLengths().isPresent()
+                && segment.volume.files.isResident(segment.id, slot.offset());
+        if (cached) {
+            segment.pooledRanges.add(slot.toRange());
+        }
+        return cached;
+    }
+
+    @Override
+    public boolean isInFailedDirectory(long address) {
+        return getSegment(DiskAddress.decode(address)).volume.getState() == Volume.State.FAILED;
+    }
+
+    @Override
+    public void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes, long spareBytes) {
+        context.writeBackThresholdBytes = writeBackThresholdBytes;
+        context.readAhead.setLimits(readAheadBytes, spareBytes);
+        if (context.getUnwrittenBytes() > writeBackThresholdBytes) {
+            context.dispatchAllDevices();
+        }
+    }
+
+    @Override
+    public void setExternalBytes(long bytes) {
+        context.writer.setExternalBytes(bytes);
+    }
+
+    @Override
+    public void free(long address, int capacity) {
+        DiskAddress slot = DiskAddress.decode(address);
+        Segment segment = getSegment(slot);
+        Pin pin = pinsByAddress.get(address);
+        if (!segment.liveRanges.contains(slot.toRange()) || (pin != null && pin.freed)) {
+            throw new IllegalStateException(slot + " is already free");
+        }
+        segment.volume.slotBytes -= slot.length();
+        segment.volume.writeBack.removeSlot(segment, slot.toRange());
+        if (pin == null) {
+            segment.volume.releaser.freeRange(segment, slot.toRange());
+        } else {
+            pin.freed = true;
+        }
+    }
+
+    /** A segment is lost only if every directory was listed. Otherwise its slots are kept, and reported as unreliable. */
+    @Override
+    public boolean restore(long address, int capacity) {
+        DiskAddress slot = DiskAddress.decode(address);
+        Segment segment = context.segmentsById.get(slot.segmentId());
+        for (Volume volume : context.volumes) {
+            if (segment == null
+                    && volume.files.getInitialState().segmentLengths().isEmpty()) {
+                segment = context.addInheritedSegment(volume, slot.segmentId(), DiskAddress.MAX_SEGMENT_BYTES);
+                segment.located = false;
+            }
+        }
+        if (segment == null || !segment.freedRanges.contains(slot.toRange())) {
+            return false;
+        }
+        segment.freedRanges.remove(slot.toRange());
+        segment.liveRanges.add(slot.toRange());
+        segment.volume.slotBytes += slot.length();
+        if (!segment.located) {
+            unlocatedAddresses.add(address);
+        }
+        return true;
+    }
+
+    @Override
+    public void finishRestore() {
+        context.reportUnreliableSlots(unlocatedAddresses);
+        lastTickNanos = context.getNanos();
+        if (!context.volumes.isEmpty()) {
+            runTick();
+        }
+    }
+
+    @Override
+    public long getUnwrittenBytes() {
+        return context.getUnwrittenBytes();
+    }
+
+    @Override
+    public long getUndroppedBytes() {
+        return context.dropper.getUndroppedBytes();
+    }
+
+    @Override
+    public long getMaxUnwrittenBytes() {
+        // The kernel starts to throttle midway between the limit and its half.
+        return sumOverHealthyDevices(device -> Math.min(device.getDirtyLimitBytes(), 1L << 50) / 4 * 3);
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return sumOverHealthySpaces(FileSystemSpace::getAvailableBytes);
+    }
+
+    @Override
+    public long getLendableBytes() {
+        return sumOverHealthySpaces(FileSystemSpace::getLendableBytes);
+    }
+
+    @Override
+    public long getWriteBytesPerSecond() {
+        return Math.max(1, sumOverHealthyDevices(DeviceScheduler::getWriteBytesPerSecond));
+    }
+
+    @Override
+    public int countFailedDirectories() {
+        return context.getFailureReasons().size();
+    }
+
+    /** Returns whether other jobs use at least half of the healthy devices. */
+    @Override
+    public boolean isContended() {
+        long contendedCount = sumOverHealthyDevices(device -> device.monitor.isContended() ? 1 : 0);
+        return contendedCount > 0 && 2 * contendedCount >= sumOverHealthyDevices(device -> 1);
+    }
+
+    private Range pinRange(long address, int offset, int length) {
+        DiskAddress slot = DiskAddress.decode(address);
+        Objects.checkFromIndexSize(offset, length, slot.length());
+        pinsByAddress.computeIfAbsent(address, unused -> new Pin()).readCount++;
+        return new Range(slot.offset() + offset, length);
+    }
+
+    private void unpinSlot(long address) {
+        Pin pin = requireNonNull(pinsByAddress.get(address));
+        if (--pin.readCount == 0) {
+            pinsByAddress.remove(address);
+            if (pin.freed) {
+                DiskAddress slot = DiskAddress.decode(address);
+                Segment segment = getSegment(slot);
+                segment.volume.releaser.freeRange(segment, slot.toRange());
+            }
+        }
+    }
+
+    private void readPinnedRange(long address, Range range, Callback<Payload> callback) {
+        Segment segment = getSegment(DiskAddress.decode(address));
+        Volume volume = segment.volume;
+        if (volume.reads.isStalled()) {
+            rejectRead(address, volume.reads.timeout, callback);
+            return;
+        }
+        volume.reads.<Payload>runCall(
+                result -> volume.files.read(segment.id, range, result),
+                Callback.of(
+                        data -> {
+                            unpinSlot(address);
+                            callback.onSuccess(data);
+                        },
+                        failure -> rejectRead(address, failure, callback)),
+                lateData -> lateData.ifPresent(Payload::release));
+    }
+
+    private void rejectRead(long address, Failure cause, Callback<Payload> callback) {
+        unpinSlot(address);
+        Failure failure = new Failure(
+                cause.kind() == Failure.Kind.TIMEOUT ? cause.kind() : Failure.Kind.UNAVAILABLE,
+                "Cannot read a chunk from disk: " + cause.message());
+        context.scheduler.schedule(0, () -> callback.onFailure(failure));
+    }
+
+    private static void markEvicted(Segment segment, Range slot) {
+        segment.pooledRanges.remove(slot);
+        segment.inactiveRanges.remove(slot);
+    }
+
+    private void runTick() {
+        long nowNanos = context.getNanos();
+        long elapsedNanos = Math.min(nowNanos - lastTickNanos, PASS_NANOS);
+        lastTickNanos = nowNanos;
+        context.volumes.forEach(volume -> volume.onTick(elapsedNanos));
+        context.writer.onTick();
+        context.readAhead.onTick();
+        context.dispatchAllDevices();
+        if (nowNanos - lastPassNanos >= PASS_NANOS) {
+            lastPassNanos = nowNanos;
+            context.volumes.stream()
+                    .filter(volume -> volume.getState() != Volume.State.FAILED)
+                    .forEach(volume -> volume.releaser.releaseSpace(true));
+            context.dropper.repeatDrops();
+            activatePooledRanges();
+        }
+        hasSlots = !context.segmentsById.isEmpty();
+        scheduleTick(context.segmentsById.isEmpty());
+    }
+
+    private void scheduleTick(boolean newIdle) {
+        idle = newIdle;
+        long sequence = ++tickSequence;
+        context.scheduler.schedule(idle ? PASS_NANOS : TICK_NANOS, () -> {
+            if (sequence == tickSequence) {
+                runTick();
+            }
+        });
+    }
+
+    /** Pages that were only written are the first that another job's scan pushes out. */
+    private void activatePooledRanges() {
+        if (sumOverHealthyDevices(device -> device.monitor.isContended() ? 1 : 0) == 0) {
+            return;
+        }
+        long bytes = 0;
+        for (Segment segment : context.segmentsById.values()) {
+            if (bytes < MAX_ACTIVATED_BYTES_PER_PASS && segment.volume.isHealthy()) {
+                bytes += segment.inactiveRanges.getByteCount();
+                segment.inactiveRanges.takeRanges().forEach(range -> segment.volume.files.activate(segment.id, range));
+            }
+        }
+    }
+
+    private long sumOverHealthyDevices(ToLongFunction<DeviceScheduler> value) {
+        long sum = 0;
+        for (DeviceScheduler device : context.devicesById.values()) {
+            sum += Volume.isAnyHealthy(device.volumes) ? value.applyAsLong(device) : 0;
+        }
+        return sum;
+    }
+
+    private long sumOverHealthySpaces(ToLongFunction<FileSystemSpace> value) {
+        long sum = 0;
+        for (FileSystemSpace space : context.spacesById.values()) {
+            sum += Volume.isAnyHealthy(space.volumes) ? value.applyAsLong(space) : 0;
+        }
+        return Math.min(sum, context.writer.getUnallocatedBytes());
+    }
+
+    private Segment getSegment(DiskAddress slot) {
+        Segment segment = context.segmentsById.get(slot.segmentId());
+        if (segment == null) {
+            throw new IllegalStateException(slot + " is not allocated");
+        }
+        return segment;
+    }
+}

@@ -1,0 +1,335 @@
+package io.spongepool.core.disk;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.SegmentFiles.Range;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns slots to directories and copies them to the page cache. The kernel serializes buffered writes to one file, so
+ * each segment has one queue, whose slots share calls.
+ */
+final class SlotWriter {
+    /** A smaller segment is more likely to be deleted whole, which unlike a hole never makes the kernel write it. */
+    private static final int MAX_SEGMENT_BYTES = 64 << 20;
+
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final long SEGMENT_IDLE_NANOS = 10 * Durations.SECOND;
+
+    /** Bounds the wait for freed space, whose directory may hang. */
+    private static final long MAX_RELEASE_WAIT_NANOS = Durations.SECOND;
+
+    private record Request(Payload data, long streamId, int failureCount, Callback<Long> callback) {
+        int getSlotBytes() {
+            return DiskStore.getSlotBytes(data.length());
+        }
+    }
+
+    private record Attempt(Request request, Range slot, long startNanos) {}
+
+    private record StreamKey(Volume volume, long streamId) {}
+
+    /** A segment that takes appends or has unfinished ones. */
+    private static final class Appender {
+        final Segment segment;
+        final StreamKey key;
+        final Queue<Attempt> attempts = new ArrayDeque<>();
+        boolean copying;
+        boolean sealed;
+
+        Appender(Segment segment, StreamKey key) {
+            this.segment = segment;
+            this.key = key;
+        }
+    }
+
+    private final DiskContext context;
+    private final RandomGenerator random;
+    private final Map<StreamKey, Appender> appendersByStream = new LinkedHashMap<>();
+    private final Map<Segment, Appender> appendersBySegment = new HashMap<>();
+    private final Set<Appender> appendersWaitingForSpace = new LinkedHashSet<>();
+    private int lastVolumeIndex;
+    private long externalBytes;
+    private long copyingBytes;
+
+    SlotWriter(DiskContext context, RandomGenerator random) {
+        this.context = context;
+        this.random = random;
+    }
+
+    void submitWrite(Payload data, long streamId, Callback<Long> callback) {
+        submitRequest(new Request(data, streamId, 0, callback));
+    }
+
+    void setExternalBytes(long bytes) {
+        externalBytes = bytes;
+    }
+
+    /** Returns the part of the size cap that no slot has. */
+    long getUnallocatedBytes() {
+        long bytes = context.settings.maxBytes() - externalBytes;
+        for (Volume volume : context.volumes) {
+            bytes -= volume.slotBytes;
+        }
+        return Math.max(0, bytes);
+    }
+
+    /** Returns the part of the size cap that the files do not occupy. */
+    long getUnoccupiedBytes() {
+        long bytes = context.settings.maxBytes() - externalBytes - copyingBytes;
+        for (Volume volume : context.volumes) {
+            bytes -= volume.occupiedBytes;
+        }
+        return bytes;
+    }
+
+    /** XFS allocates up to a file's length ahead until the file is sealed, which must not cause a refusal. */
+    void onTick() {
+        long activeBytes = appendersByStream.values().stream()
+                .mapToLong(appender -> appender.segment.appendOffset)
+                .sum();
+        sealSegments(segment -> context.getNanos() - segment.lastAppendNanos >= SEGMENT_IDLE_NANOS
+                || (segment.appendOffset >= MAX_SEGMENT_BYTES / 16
+                        && segment.volume.space.getLendableBytes() < 2 * activeBytes));
+        resumeWrites();
+    }
+
+    void sealSegments(Predicate<Segment> condition) {
+        appendersByStream.values().stream()
+                .filter(appender -> condition.test(appender.segment))
+                .toList()
+                .forEach(this::sealAppender);
+    }
+
+    /** Ends the appends to a segment that is about to be deleted. */
+    void forgetSegment(Segment segment) {
+        Appender appender = appendersBySegment.remove(segment);
+        if (appender != null) {
+            appendersByStream.remove(appender.key, appender);
+        }
+    }
+
+    void resumeWrites() {
+        if (!appendersWaitingForSpace.isEmpty()) {
+            List<Appender> appenders = List.copyOf(appendersWaitingForSpace);
+            appendersWaitingForSpace.clear();
+            appenders.forEach(this::startCopy);
+        }
+    }
+
+    private void submitRequest(Request request) {
+        int length = request.getSlotBytes();
+        Volume volume = request.failureCount() > context.volumes.size() || getUnallocatedBytes() < length
+                ? null
+                : selectVolume(length);
+        if (volume == null) {
+            rejectRequest(request);
+            return;
+        }
+        Appender appender = getAppender(new StreamKey(volume, request.streamId()), length);
+        Segment segment = appender.segment;
+        Range slot = new Range(segment.appendOffset, length);
+        segment.appendOffset += length;
+        segment.lastAppendNanos = context.getNanos();
+        segment.liveRanges.add(slot);
+        segment.pooledRanges.add(slot);
+        volume.slotBytes += length;
+        volume.writeBack.addUnwrittenBytes(length);
+        appender.attempts.add(new Attempt(request, slot, context.getNanos()));
+        if (!appendersWaitingForSpace.contains(appender)) {
+            startCopy(appender);
+        }
+    }
+
+    /** Returns the directory whose backlog is written soonest. One that is too full to lend goes last. */
+    private @Nullable Volume selectVolume(int length) {
+        Volume best = null;
+        double bestSeconds = Double.MAX_VALUE;
+        lastVolumeIndex++;
+        for (int step = 0; step < context.volumes.size(); step++) {
+            Volume volume = context.volumes.get(Math.floorMod(lastVolumeIndex + step, context.volumes.size()));
+            double seconds =
+                    (double) (volume.writeBack.getUnwrittenBytes() + length) / volume.device.getWriteBytesPerSecond()
+                            + (volume.space.getLendableBytes() < length ? Integer.MAX_VALUE : 0);
+            if (volume.isHealthy() && volume.space.getAvailableBytes() >= length && seconds < bestSeconds) {
+                best = volume;
+                bestSeconds = seconds;
+            }
+        }
+        return best;
+    }
+
+    private Appender getAppender(StreamKey key, int length) {
+        Appender appender = appendersByStream.get(key);
+        if (appender != null && appender.segment.appendOffset + length <= MAX_SEGMENT_BYTES) {
+            return appender;
+        }
+        if (appender != null) {
+            sealAppender(appender);
+        }
+        Segment segment;
+        do {
+            segment = new Segment(key.volume(), random.nextLong(DiskAddress.SEGMENT_ID_BOUND));
+        } while (context.segmentsById.putIfAbsent(segment.id, segment) != null);
+        appender = new Appender(segment, key);
+        appendersByStream.put(key, appender);
+        appendersBySegment.put(segment, appender);
+        return appender;
+    }
+
+    private void sealAppender(Appender appender) {
+        appender.sealed = true;
+        appendersByStream.remove(appender.key, appender);
+        if (!appender.copying && appender.attempts.isEmpty() && appendersBySegment.remove(appender.segment) != null) {
+            appender.segment.volume.files.seal(appender.segment.id);
+        }
+    }
+
+    private void startCopy(Appender appender) {
+        if (appender.copying) {
+            return;
+        }
+        Attempt first = appender.attempts.peek();
+        if (first == null) {
+            if (appender.sealed) {
+                sealAppender(appender);
+            }
+            return;
+        }
+        Segment segment = appender.segment;
+        List<Attempt> batch = new ArrayList<>();
+        int length = 0;
+        for (Attempt attempt : appender.attempts) {
+            if (length > 0 && length + attempt.slot().length() > MAX_BATCH_BYTES) {
+                break;
+            }
+            length += attempt.slot().length();
+            batch.add(attempt);
+        }
+        if (context.getNanos() - first.startNanos() < MAX_RELEASE_WAIT_NANOS && tryReleaseSpace(segment, length)) {
+            appendersWaitingForSpace.add(appender);
+            return;
+        }
+        batch.forEach(unused -> appender.attempts.remove());
+        appender.copying = true;
+        copyingBytes += length;
+        Range range = new Range(first.slot().offset(), length);
+        segment.volume.copies.<Boolean>runCall(
+                callback -> segment.volume.files.write(
+                        segment.id,
+                        range.offset(),
+                        batch.stream()
+                                .map(attempt -> attempt.request().data().share())
+                                .toList(),
+                        callback),
+                Callback.of(
+                        unused -> {
+                            finishCopy(appender, range);
+                            batch.forEach(attempt -> finishAttempt(segment, attempt));
+                            startCopy(appender);
+                        },
+                        failure -> failCopy(appender, batch, range, failure)),
+                unused -> segment.volume.releaser.freeRange(segment, range));
+    }
+
+    /** Freed slots count as available at once, so a write near a limit must first return their space. */
+    private boolean tryReleaseSpace(Segment segment, int length) {
+        boolean aboveCap = getUnoccupiedBytes() < length;
+        if (!aboveCap && segment.volume.space.getUnoccupiedBytes() - copyingBytes >= length) {
+            return false;
+        }
+        boolean releasing = false;
+        for (Volume volume : aboveCap ? context.volumes : segment.volume.space.volumes) {
+            if (volume.getState() != Volume.State.FAILED && volume.releaser.isMakingProgress()) {
+                volume.releaser.releaseSpace(true);
+                releasing = true;
+            }
+        }
+        return releasing;
+    }
+
+    private void finishCopy(Appender appender, Range range) {
+        appender.copying = false;
+        appender.segment.addOccupiedBytes(range.length());
+        copyingBytes -= range.length();
+    }
+
+    private void failCopy(Appender appender, List<Attempt> batch, Range range, Failure failure) {
+        Segment segment = appender.segment;
+        List<Attempt> queuedAttempts = List.copyOf(appender.attempts);
+        appender.attempts.clear();
+        finishCopy(appender, range);
+        sealAppender(appender);
+        segment.volume.recordFailure(failure);
+        // A blocked call keeps its range until it returns.
+        if (failure.kind() != Failure.Kind.TIMEOUT) {
+            segment.volume.releaser.freeRange(segment, range);
+        }
+        queuedAttempts.forEach(attempt -> segment.volume.releaser.freeRange(segment, attempt.slot()));
+        for (List<Attempt> attempts : List.of(batch, queuedAttempts)) {
+            for (Attempt attempt : attempts) {
+                segment.volume.writeBack.addUnwrittenBytes(-attempt.slot().length());
+                retryRequest(segment.volume, attempt.request());
+            }
+        }
+    }
+
+    private void finishAttempt(Segment segment, Attempt attempt) {
+        Request request = attempt.request();
+        Volume volume = segment.volume;
+        Consumer<Boolean> onComplete = stored -> {
+            if (stored) {
+                request.data().release();
+                request.callback().onSuccess(segment.getAddress(attempt.slot()));
+            } else {
+                volume.releaser.freeRange(segment, attempt.slot());
+                retryRequest(volume, request);
+            }
+        };
+        // The error of an earlier write-back may have covered these pages too.
+        if (segment.writeBackFailed || volume.writeBacks.isStalled()) {
+            volume.writeBack.addUnwrittenBytes(-attempt.slot().length());
+            onComplete.accept(false);
+        } else if (volume.isWriteThrough()) {
+            volume.writeBack.addSlot(segment, attempt.slot());
+            volume.writeBack.waitForSlot(segment, attempt.slot(), false, onComplete);
+        } else {
+            volume.writeBack.addSlot(segment, attempt.slot());
+            onComplete.accept(true);
+        }
+    }
+
+    private void retryRequest(Volume failedVolume, Request request) {
+        failedVolume.slotBytes -= request.getSlotBytes();
+        submitRequest(new Request(request.data(), request.streamId(), request.failureCount() + 1, request.callback()));
+    }
+
+    private void rejectRequest(Request request) {
+        long failedCount = context.volumes.stream()
+                .filter(volume -> volume.getState() == Volume.State.FAILED)
+                .count();
+        Failure failure = new Failure(
+                failedCount > 0 && failedCount == context.volumes.size()
+                        ? Failure.Kind.UNAVAILABLE
+                        : Failure.Kind.NO_SPACE,
+                "No disk directory can store " + request.getSlotBytes() + " bytes (" + failedCount + " of "
+                        + context.volumes.size() + " have failed)");
+        request.data().release();
+        context.scheduler.schedule(0, () -> request.callback().onFailure(failure));
+    }
+}

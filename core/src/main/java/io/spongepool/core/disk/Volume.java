@@ -1,0 +1,252 @@
+package io.spongepool.core.disk;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.SegmentFiles;
+import io.spongepool.core.port.SegmentFiles.Attachment;
+import io.spongepool.core.port.SegmentFiles.InitialState;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One disk directory: whether it takes writes, and the checks that decide it. */
+final class Volume {
+    /** Applies once in a minute, because a directory that was only removed is repaired by recreating it. */
+    private static final long SHORT_RETRY_DELAY_NANOS = 500 * Durations.MILLISECOND;
+
+    private static final long RETRY_DELAY_NANOS = 5 * Durations.SECOND;
+    private static final long REPEAT_INTERVAL_NANOS = 60 * Durations.SECOND;
+    private static final long TEST_WRITE_INTERVAL_NANOS = 15 * Durations.SECOND;
+
+    /** After a failed write-back, writes wait for the device until both this time and these bytes have passed. */
+    private static final long WRITE_THROUGH_NANOS = 600 * Durations.SECOND;
+
+    private static final long WRITE_THROUGH_BYTES = 1L << 30;
+
+    enum State {
+        HEALTHY,
+        FULL,
+        FAILED
+    }
+
+    final SegmentFiles files;
+    final WriteBackQueue writeBack;
+    final SpaceReleaser releaser;
+
+    // Each kind of call has its own watchdog, since the others can go on while it hangs.
+    final Watchdog copies;
+    final Watchdog writeBacks;
+    final Watchdog loads;
+    final Watchdog reads;
+    final Watchdog drops;
+    private final Watchdog checks;
+    private final List<Watchdog> watchdogs;
+    private final DiskContext context;
+
+    DeviceScheduler device;
+    FileSystemSpace space;
+    /** The capacities of the allocated slots, those being written included. */
+    long slotBytes;
+    /** The space of the segments, freed ranges included. */
+    long occupiedBytes;
+
+    private State state = State.HEALTHY;
+    private boolean checking;
+    private long retryNanos;
+    private long failureNanos = Durations.NEVER;
+    private long lastWriteNanos;
+    private long writeBackFailureNanos = Durations.NEVER;
+    private long remainingWriteThroughBytes;
+
+    Volume(DiskContext context, SegmentFiles files) {
+        this.context = context;
+        this.files = files;
+        copies = new Watchdog(context.scheduler, "write", files.getName());
+        writeBacks = new Watchdog(context.scheduler, "write", files.getName());
+        checks = new Watchdog(context.scheduler, "write", files.getName());
+        loads = new Watchdog(context.scheduler, "read", files.getName());
+        reads = new Watchdog(context.scheduler, "read", files.getName());
+        drops = new Watchdog(context.scheduler, "eviction", files.getName());
+        watchdogs = List.of(drops, copies, writeBacks, checks, loads, reads);
+        writeBack = new WriteBackQueue(context, this);
+        releaser = new SpaceReleaser(context, this);
+        // The chunks of a directory that is not attached are still readable.
+        device = new DeviceScheduler(context);
+        device.volumes.add(this);
+        space = new FileSystemSpace(context, false);
+        lastWriteNanos = context.getNanos();
+        InitialState initialState = files.getInitialState();
+        initialState.segmentLengths().ifPresent(lengths -> context.registerSegments(this, lengths));
+        initialState
+                .attachment()
+                .ifPresentOrElse(
+                        this::applyAttachment,
+                        () -> recordFailure(new Failure(Failure.Kind.UNAVAILABLE, initialState.failureReason())));
+    }
+
+    static boolean isAnyHealthy(List<Volume> volumes) {
+        for (Volume volume : volumes) {
+            if (volume.isHealthy()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    State getState() {
+        return state;
+    }
+
+    boolean isHealthy() {
+        return state == State.HEALTHY;
+    }
+
+    /** Returns whether a write counts only once it is on the device. */
+    boolean isWriteThrough() {
+        return remainingWriteThroughBytes > 0 || context.getNanos() - writeBackFailureNanos < WRITE_THROUGH_NANOS;
+    }
+
+    void recordWriteBack(int bytes) {
+        lastWriteNanos = context.getNanos();
+        remainingWriteThroughBytes = Math.max(0, remainingWriteThroughBytes - bytes);
+    }
+
+    /** A test write cannot prove a recovery: on a full thin volume, it may get a block that was provisioned before. */
+    void recordWriteBackFailure(Failure failure) {
+        writeBackFailureNanos = context.getNanos();
+        remainingWriteThroughBytes = WRITE_THROUGH_BYTES;
+        recordFailure(new Failure(Failure.Kind.UNAVAILABLE, failure.message()));
+    }
+
+    /** Excludes the directory from new writes until a test write succeeds. */
+    void recordFailure(Failure failure) {
+        long nowNanos = context.getNanos();
+        State newState = failure.kind() == Failure.Kind.NO_SPACE && state != State.FAILED ? State.FULL : State.FAILED;
+        if (state == newState && nowNanos < retryNanos) {
+            return;
+        }
+        boolean repeated = newState == State.FAILED && nowNanos - failureNanos < REPEAT_INTERVAL_NANOS;
+        retryNanos = nowNanos + (repeated ? RETRY_DELAY_NANOS : SHORT_RETRY_DELAY_NANOS);
+        if (state != newState) {
+            state = newState;
+            context.eventLog.warn(
+                    "Skipping disk directory " + files.getName() + " until it is writable: " + failure.message());
+        }
+        if (newState == State.FAILED) {
+            failureNanos = nowNanos;
+            context.setFailureReason(files.getName(), failure.message());
+            context.writer.sealSegments(segment -> segment.volume.equals(this));
+            files.detach();
+        }
+    }
+
+    /** {@code elapsedNanos} excludes pauses of the process. */
+    void onTick(long elapsedNanos) {
+        for (Watchdog watchdog : watchdogs) {
+            watchdog.advanceTime(elapsedNanos, this::recordFailure);
+        }
+        if (checking || isStalled()) {
+            return;
+        }
+        if (!isHealthy()) {
+            if (context.getNanos() >= retryNanos) {
+                recoverDirectory();
+            }
+        } else if (context.getNanos() - lastWriteNanos >= TEST_WRITE_INTERVAL_NANOS) {
+            lastWriteNanos = context.getNanos();
+            this.<Boolean>runCheck(files::writeTestBlock, unused -> {}, this::recordTestWriteFailure);
+        } else {
+            takeSample();
+        }
+    }
+
+    private boolean isStalled() {
+        return watchdogs.stream().anyMatch(Watchdog::isStalled);
+    }
+
+    private void takeSample() {
+        long initialOccupiedBytes = space.sumOccupiedBytes();
+        runCheck(
+                files::takeSample,
+                (SegmentFiles.Sample sample) -> {
+                    space.addSample(sample, initialOccupiedBytes);
+                    device.addSample(sample);
+                    long probeBytes = Math.min(space.getAvailableBytes() / 4, context.writer.getUnoccupiedBytes());
+                    if (isHealthy() && device.tryStartProbe(probeBytes)) {
+                        this.<Long>runCheck(
+                                callback -> files.measureWriteRate(probeBytes, callback),
+                                device::finishProbe,
+                                failure -> {
+                                    device.finishProbe(0);
+                                    recordTestWriteFailure(failure);
+                                });
+                    }
+                },
+                this::recordFailure);
+    }
+
+    private void recordTestWriteFailure(Failure failure) {
+        if (failure.kind() == Failure.Kind.UNAVAILABLE) {
+            recordWriteBackFailure(failure);
+        } else {
+            recordFailure(failure);
+        }
+    }
+
+    private void recoverDirectory() {
+        long startNanos = context.getNanos();
+        Consumer<Boolean> onWritten = unused -> {
+            if (failureNanos < startNanos && !isStalled()) {
+                if (state == State.FAILED) {
+                    // A write that was blocked during the failure distorts the estimate.
+                    device.monitor.discardSamples();
+                }
+                state = State.HEALTHY;
+                context.setFailureReason(files.getName(), null);
+                lastWriteNanos = context.getNanos();
+                context.eventLog.info("Disk directory " + files.getName() + " is writable again");
+            }
+        };
+        Consumer<Map<Long, Integer>> onListed = lengths -> {
+            context.registerSegments(this, lengths);
+            releaser.releaseSpace(true);
+            runCheck(files::writeTestBlock, onWritten, this::recordFailure);
+        };
+        runCheck(
+                files::attach,
+                (Attachment attachment) -> {
+                    applyAttachment(attachment);
+                    runCheck(files::listSegments, onListed, this::recordFailure);
+                },
+                this::recordFailure);
+    }
+
+    /** A repaired directory can be on another device. */
+    private void applyAttachment(Attachment attachment) {
+        device.volumes.remove(this);
+        device = context.devicesById.computeIfAbsent(attachment.deviceId(), unused -> new DeviceScheduler(context));
+        device.volumes.add(this);
+        device.addSample(attachment.sample());
+        space.volumes.remove(this);
+        space = context.spacesById.computeIfAbsent(
+                attachment.fileSystemId(), unused -> new FileSystemSpace(context, attachment.spaceLags()));
+        space.volumes.add(this);
+        space.addSample(attachment.sample(), space.sumOccupiedBytes());
+    }
+
+    private <T> void runCheck(Consumer<Callback<T>> call, Consumer<T> onSuccess, Consumer<Failure> onFailure) {
+        checking = true;
+        checks.runCall(
+                call,
+                Callback.of(
+                        result -> {
+                            checking = false;
+                            onSuccess.accept(result);
+                        },
+                        failure -> {
+                            checking = false;
+                            onFailure.accept(failure);
+                        }));
+    }
+}

@@ -1,0 +1,241 @@
+package io.spongepool.core.disk;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.port.SegmentFiles.Range;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dirty slots of one directory, and the choice of the extent to write next. The kernel may write a slot earlier.
+ * Its write-back then returns at once, so the count of unwritten bytes is an upper bound that corrects itself.
+ */
+final class WriteBackQueue {
+    private static final class DirtySlot {
+        final Range range;
+        final long sinceNanos;
+
+        @Nullable
+        Consumer<Boolean> waiter;
+
+        DirtySlot(Range range, long sinceNanos) {
+            this.range = range;
+            this.sinceNanos = sinceNanos;
+        }
+    }
+
+    private static final class DirtySegment {
+        final Segment segment;
+        final Map<Integer, DirtySlot> slots = new LinkedHashMap<>();
+        /** The slots that are not yet submitted. */
+        final NavigableMap<Integer, DirtySlot> queuedSlots = new TreeMap<>();
+
+        final NavigableSet<Integer> awaitedOffsets = new TreeSet<>();
+        long queuedBytes;
+        boolean urgent;
+
+        DirtySegment(Segment segment) {
+            this.segment = segment;
+        }
+
+        void dequeueSlot(DirtySlot slot) {
+            if (queuedSlots.remove(slot.range.offset()) != null) {
+                queuedBytes -= slot.range.length();
+                awaitedOffsets.remove(slot.range.offset());
+                urgent &= !awaitedOffsets.isEmpty();
+            }
+        }
+    }
+
+    /** An extent that could be written next. Among those of one kind, the highest {@code score} goes first. */
+    final class Candidate implements Turn {
+        final double score;
+        private final DirtySegment dirty;
+        private final Kind kind;
+        private int nextOffset;
+
+        private Candidate(DirtySegment dirty, Kind kind, double score) {
+            this.dirty = dirty;
+            this.kind = kind;
+            this.score = score;
+            nextOffset = dirty.awaitedOffsets.isEmpty() ? 0 : dirty.awaitedOffsets.first();
+        }
+
+        @Override
+        public Kind getKind() {
+            return kind;
+        }
+
+        @Override
+        public int submitPiece(int maxBytes, IntConsumer onComplete) {
+            List<DirtySlot> slots = new ArrayList<>();
+            for (DirtySlot slot : dirty.queuedSlots.tailMap(nextOffset).values()) {
+                if (!slots.isEmpty() && slot.range.getEnd() - slots.get(0).range.offset() > maxBytes) {
+                    break;
+                }
+                slots.add(slot);
+                nextOffset = slot.range.getEnd();
+            }
+            return slots.isEmpty() ? 0 : submitSlots(dirty, slots, onComplete);
+        }
+    }
+
+    private final DiskContext context;
+    private final Volume volume;
+    private final Map<Segment, DirtySegment> dirtySegments = new LinkedHashMap<>();
+    private long unwrittenBytes;
+
+    WriteBackQueue(DiskContext context, Volume volume) {
+        this.context = context;
+        this.volume = volume;
+    }
+
+    /** Includes the slots that are being copied to the page cache. */
+    long getUnwrittenBytes() {
+        return unwrittenBytes;
+    }
+
+    /** Counts a slot from the start of its copy, or forgets one that will not be added. */
+    void addUnwrittenBytes(long delta) {
+        unwrittenBytes += delta;
+        context.addUnwrittenBytes(delta);
+    }
+
+    void addSlot(Segment segment, Range range) {
+        DirtySegment dirty = dirtySegments.computeIfAbsent(segment, DirtySegment::new);
+        DirtySlot slot = new DirtySlot(range, context.getNanos());
+        dirty.slots.put(range.offset(), slot);
+        dirty.queuedSlots.put(range.offset(), slot);
+        dirty.queuedBytes += range.length();
+        if (context.getUnwrittenBytes() > context.writeBackThresholdBytes || volume.device.hasEarlyWrites()) {
+            volume.device.requestDispatch();
+        }
+    }
+
+    /** Forgets a freed slot, which need not be written. */
+    void removeSlot(Segment segment, Range range) {
+        DirtySegment dirty = dirtySegments.get(segment);
+        DirtySlot slot = dirty == null ? null : dirty.slots.get(range.offset());
+        if (dirty != null && slot != null) {
+            finishSlot(dirty, slot, false);
+        }
+    }
+
+    /** Has a slot written. {@code waiter} learns in a later task whether it is on the device. */
+    void waitForSlot(Segment segment, Range range, boolean urgent, Consumer<Boolean> waiter) {
+        DirtySegment dirty = dirtySegments.get(segment);
+        DirtySlot slot = dirty == null ? null : dirty.slots.get(range.offset());
+        if (dirty != null && slot != null) {
+            slot.waiter = slot.waiter == null ? waiter : slot.waiter.andThen(waiter);
+            if (dirty.queuedSlots.containsKey(range.offset())) {
+                dirty.awaitedOffsets.add(range.offset());
+                dirty.urgent |= urgent;
+                volume.device.requestDispatch();
+            }
+        } else if (segment.hasUntrackedPages && !volume.writeBacks.isStalled() && segment.located) {
+            addUnwrittenBytes(range.length());
+            addSlot(segment, range);
+            waitForSlot(segment, range, urgent, waiter);
+        } else {
+            boolean written = !segment.hasUntrackedPages;
+            context.scheduler.schedule(0, () -> waiter.accept(written));
+        }
+    }
+
+    /** Prefers long extents. The age in the score bounds the wait of short ones. */
+    @Nullable
+    Candidate selectCandidate(@Nullable Candidate previousBest, boolean aboveThreshold, boolean earlyWrites) {
+        Candidate best = previousBest;
+        long maxAgeNanos = context.settings.writeBackDelay().toNanos();
+        long nowNanos = context.getNanos();
+        for (DirtySegment dirty : dirtySegments.values()) {
+            if (dirty.queuedSlots.isEmpty()) {
+                continue;
+            }
+            long ageNanos = nowNanos - dirty.queuedSlots.firstEntry().getValue().sinceNanos;
+            boolean required = aboveThreshold || !dirty.awaitedOffsets.isEmpty() || ageNanos >= maxAgeNanos;
+            Turn.Kind kind = dirty.urgent ? Turn.Kind.URGENT_WRITE : required ? Turn.Kind.WRITE : Turn.Kind.EARLY_WRITE;
+            double score = (double) dirty.queuedBytes * (ageNanos + 1);
+            if ((required || earlyWrites)
+                    && (best == null || kind.compareTo(best.kind) < 0 || (kind == best.kind && score > best.score))) {
+                best = new Candidate(dirty, kind, score);
+            }
+        }
+        return best;
+    }
+
+    private int submitSlots(DirtySegment dirty, List<DirtySlot> slots, IntConsumer onComplete) {
+        slots.forEach(dirty::dequeueSlot);
+        int offset = slots.get(0).range.offset();
+        Range range = new Range(offset, slots.get(slots.size() - 1).range.getEnd() - offset);
+        int bytes = slots.stream().mapToInt(slot -> slot.range.length()).sum();
+        volume.writeBacks.<Boolean>runCall(
+                callback -> volume.files.writeBack(dirty.segment.id, range, callback),
+                Callback.of(
+                        unused -> {
+                            volume.recordWriteBack(bytes);
+                            slots.forEach(slot -> finishSlot(dirty, slot, true));
+                            onComplete.accept(bytes);
+                        },
+                        failure -> {
+                            onWriteBackFailure(dirty.segment, failure);
+                            onComplete.accept(bytes);
+                        }));
+        return bytes;
+    }
+
+    private void onWriteBackFailure(Segment segment, Failure failure) {
+        if (failure.kind() == Failure.Kind.TIMEOUT) {
+            for (DirtySegment dirty : List.copyOf(dirtySegments.values())) {
+                dirty.segment.hasUntrackedPages = true;
+                abandonSlots(dirty);
+            }
+        } else if (!segment.liveRanges.isEmpty()) {
+            // The kernel reports an error once for the whole file, so any of its dirty slots may be affected.
+            segment.writeBackFailed = true;
+            volume.recordWriteBackFailure(failure);
+            DirtySegment dirty = dirtySegments.get(segment);
+            if (dirty != null) {
+                abandonSlots(dirty);
+            }
+        }
+    }
+
+    private void abandonSlots(DirtySegment dirty) {
+        Set<Long> addresses = new LinkedHashSet<>();
+        for (DirtySlot slot : List.copyOf(dirty.slots.values())) {
+            addresses.add(dirty.segment.getAddress(slot.range));
+            finishSlot(dirty, slot, false);
+        }
+        context.reportUnreliableSlots(addresses);
+    }
+
+    private void finishSlot(DirtySegment dirty, DirtySlot slot, boolean written) {
+        if (!dirty.slots.remove(slot.range.offset(), slot)) {
+            return;
+        }
+        dirty.dequeueSlot(slot);
+        addUnwrittenBytes(-slot.range.length());
+        if (dirty.slots.isEmpty()) {
+            dirtySegments.remove(dirty.segment);
+        }
+        if (written && dirty.segment.pooledRanges.contains(slot.range)) {
+            dirty.segment.inactiveRanges.add(slot.range);
+        }
+        Consumer<Boolean> waiter = slot.waiter;
+        if (waiter != null) {
+            context.scheduler.schedule(0, () -> waiter.accept(written));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package io.spongepool.core.disk;
+
+import static io.spongepool.core.disk.ScriptedFiles.MIB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.common.Durations;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The disk transfers 100 MiB/s and seeks in 8 ms. */
+class DeviceSchedulerTest extends StoreTestBase {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 50})
+    void writesInterleavedStreamsAtDiskRateThroughShallowQueue(int streamCount) {
+        startStore(disk);
+        evictSlots(writeSlots(1000, MIB, streamCount), false);
+
+        assertThat(measureMillisUntil(() -> evictionCount == 1000)).isBetween(10_000L, 10_500L);
+        assertThat(disk.maxQueueNanos).isLessThan(40 * Durations.MILLISECOND);
+        assertThat(store.isContended()).isFalse();
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "a small spill, 90, false, 10000, 0, 0",
+        "a large spill on an idle disk, 500, false, 10000, 400, 425",
+        "a large spill on a busy disk, 500, true, 10000, 0, 0",
+        "a busy disk above the threshold, 500, true, 300, 200, 260"
+    })
+    void writesEarlyOnlyInIdleTime(
+            String name, int spillMib, boolean busy, long thresholdMib, long minWrittenMib, long maxWrittenMib) {
+        startStore(disk);
+        if (busy) {
+            disk.startForeignReader(8 * MIB);
+        }
+        clock.runForMillis(3000);
+        store.setCacheLimits(thresholdMib * MIB, MIB, 0);
+        writeSlots(spillMib, MIB, 4);
+
+        clock.runForMillis(20_000);
+        assertThat(disk.getTransferredBytes(true) / MIB).as(name).isBetween(minWrittenMib, maxWrittenMib);
+        clock.runForMillis(20_000);
+        assertThat(store.getUnwrittenBytes()).isZero();
+    }
+
+    @Test
+    void writesLongExtentsBesideStreamingJob() {
+        startStore(disk);
+        disk.startForeignReader(8 * MIB);
+        clock.runForMillis(3000);
+        evictSlots(writeSlots(1000, MIB, 10), false);
+
+        assertThat(measureMillisUntil(() -> evictionCount == 1000)).isBetween(13_000L, 15_000L);
+        assertThat(store.getWriteBytesPerSecond() / MIB).isBetween(65L, 80L);
+        assertThat(store.isContended()).isTrue();
+    }
+
+    @ParameterizedTest(name = "urgent: {0}")
+    @CsvSource({"false, 24000, 32000", "true, 11000, 14000"})
+    void dividesTimeBetweenEvictionsReadsAndOtherJob(boolean urgent, long minMillis, long maxMillis) {
+        startStore(disk);
+        store.setCacheLimits(Long.MAX_VALUE, 400 * MIB, 0);
+        List<Long> evicted = writeEvictedSlots(2000, 10);
+        disk.startForeignReader(8 * MIB);
+        clock.runForMillis(3000);
+        evicted.forEach(address -> readSlot(address, () -> {}));
+        evictSlots(writeSlots(1000, MIB, 10), urgent);
+
+        assertThat(measureMillisUntil(() -> evictionCount == 3000)).isBetween(minMillis, maxMillis);
+        assertThat(readCount).isGreaterThan(50);
+    }
+
+    @Test
+    void readsMergeInLongExtentsAndOnlyOnce() {
+        startStore(disk);
+        store.setCacheLimits(Long.MAX_VALUE, 400 * MIB, 0);
+        List<Long> addresses = writeEvictedSlots(1000, 20);
+        addresses.sort(
+                Comparator.comparingInt(address -> DiskAddress.decode(address).offset()));
+
+        readInOrder(addresses.iterator());
+
+        assertThat(measureMillisUntil(() -> readCount == 1000)).isLessThan(10_600);
+        assertThat(disk.getTransferredBytes(false)).isEqualTo(1000L * MIB);
+        assertThat(disk.getCachedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3", "1000, 1"})
+    void cachesEvictedSlotsOnlyInSpareMemory(long spareMib, int expectedPassCount) {
+        startStore(disk);
+        List<Long> addresses = writeEvictedSlots(100, 1);
+        store.setCacheLimits(Long.MAX_VALUE, 64 * MIB, spareMib * MIB);
+
+        for (int pass = 0; pass < 3; pass++) {
+            readInOrder(addresses.iterator());
+            clock.runForMillis(5000);
+        }
+
+        assertThat(disk.getTransferredBytes(false)).isEqualTo(expectedPassCount * 100L * MIB);
+        store.setCacheLimits(Long.MAX_VALUE, 64 * MIB, 0);
+        clock.runForMillis(0);
+        assertThat(disk.getCachedBytes()).isZero();
+    }
+
+    @Test
+    void loadsRestOfSegmentInIdleTime() {
+        startStore(disk);
+        List<Long> addresses = writeEvictedSlots(60, 1);
+        store.setCacheLimits(Long.MAX_VALUE, 64 * MIB, 1000 * MIB);
+
+        readSlot(addresses.get(0), () -> {});
+        clock.runForMillis(1000);
+
+        assertThat(disk.getCachedBytes()).isEqualTo(60 * MIB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void measuresSlowedDiskWhoeverWrites(boolean kernelWrites) {
+        startStore(disk);
+        disk.bytesPerSecond = 40 * MIB;
+        writeSlots(1000, MIB, 10);
+        if (kernelWrites) {
+            disk.flushDirtyPages();
+        }
+
+        clock.runForMillis(15_000);
+
+        assertThat(store.getWriteBytesPerSecond() / MIB).isBetween(37L, 43L);
+        assertThat(store.isContended()).isFalse();
+    }
+
+    @Test
+    void ignoresBurstsSmallWritesAndReadsForRate() {
+        startStore(disk);
+        List<Long> addresses = writeEvictedSlots(20, 1);
+        disk.bytesPerSecond = 10 * MIB;
+
+        readInOrder(addresses.iterator());
+        clock.runForMillis(5000);
+        evictSlots(writeSlots(1000, 4096, 1000), false);
+        clock.runForMillis(15_000);
+        for (int burst = 0; burst < 20; burst++) {
+            evictSlots(writeSlots(2, MIB, 1), false);
+            clock.runForMillis(1000);
+        }
+
+        assertThat(store.getWriteBytesPerSecond()).isEqualTo(100 * MIB);
+        clock.runForMillis(600_000);
+        assertThat(store.getWriteBytesPerSecond()).as("after the next probe").isLessThan(40 * MIB);
+    }
+
+    @Test
+    void activatesWrittenPoolOnceAnotherJobReads() {
+        startStore(disk);
+        writeSlots(50, MIB, 1);
+        clock.runForMillis(40_000);
+        assertThat(disk.activatedBytes).isZero();
+
+        disk.startForeignReader(MIB);
+        clock.runForMillis(10_000);
+
+        assertThat(disk.activatedBytes).isEqualTo(50 * MIB);
+    }
+
+    @Test
+    void repeatsDropsUntilLargePagesAreGone() {
+        disk.largePageBytes = 256 << 10;
+        startStore(disk);
+        for (long address : writeSlots(64, 20 << 10, 1)) {
+            evictSlots(List.of(address), true);
+            measureMillisUntil(() -> evictionCount > 0);
+            evictionCount = 0;
+        }
+        assertThat(store.getUndroppedBytes()).isPositive();
+
+        clock.runForMillis(3000);
+
+        assertThat(disk.getCachedBytes()).isZero();
+        assertThat(store.getUndroppedBytes()).isZero();
+    }
+}

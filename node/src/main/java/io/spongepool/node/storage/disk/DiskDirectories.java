@@ -1,0 +1,86 @@
+package io.spongepool.node.storage.disk;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.spongepool.core.port.SegmentFiles;
+import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.storage.DirectoryInUseException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Opens the disk directories in parallel. Hung disks delay that for less than the 30 s that tasks wait for a restart. */
+public final class DiskDirectories implements AutoCloseable {
+    public static final int MAX_DIRECTORY_COUNT = 64;
+
+    private static final long LISTING_TIMEOUT_SECONDS = 15;
+    private static final long LOCK_TIMEOUT_SECONDS = 5;
+    private static final long MAX_DESCRIPTOR_COUNT = 4096;
+
+    private final List<NativeSegmentFiles> directories = new ArrayList<>();
+
+    /** Throws if a directory is listed twice or another node uses it. An unusable one is reported by the store. */
+    public DiskDirectories(List<Path> paths, MountGuard mountGuard, ByteBufAllocator allocator, Executor core)
+            throws IOException {
+        if (paths.size() > MAX_DIRECTORY_COUNT) {
+            throw new IllegalArgumentException(
+                    paths.size() + " disk directories exceed the limit of " + MAX_DIRECTORY_COUNT);
+        }
+        long descriptorCount = Math.min(MAX_DESCRIPTOR_COUNT, NativeFile.getDescriptorLimit() / 4);
+        for (Path path : paths) {
+            directories.add(new NativeSegmentFiles(
+                    new DiskDirectory(path, mountGuard), (int) (descriptorCount / paths.size()), allocator, core));
+        }
+        waitForAll(directories.stream().map(files -> files.initialListing), LISTING_TIMEOUT_SECONDS);
+        waitForAll(
+                directories.stream()
+                        .filter(files -> files.initialListing.isDone())
+                        .map(files -> files.initialAttachment),
+                LOCK_TIMEOUT_SECONDS);
+        try {
+            checkExclusiveUse();
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
+    }
+
+    public List<SegmentFiles> getFiles() {
+        return List.copyOf(directories);
+    }
+
+    @Override
+    public void close() {
+        directories.forEach(NativeSegmentFiles::close);
+    }
+
+    private void checkExclusiveUse() throws IOException {
+        Set<Path> realPaths = new HashSet<>();
+        for (NativeSegmentFiles files : directories) {
+            Path path = files.directory.path;
+            if (!realPaths.add(files.realPath.exceptionally(error -> path).getNow(path))) {
+                throw new IOException("Disk directory " + path + " is listed more than once");
+            }
+        }
+        for (NativeSegmentFiles files : directories) {
+            Throwable error =
+                    files.initialAttachment.handle((result, cause) -> cause).getNow(null);
+            if (error != null && error.getCause() instanceof DirectoryInUseException cause) {
+                throw cause;
+            }
+        }
+    }
+
+    private static void waitForAll(Stream<CompletableFuture<?>> steps, long timeoutSeconds) {
+        CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
+                .exceptionally(error -> null)
+                .completeOnTimeout(null, timeoutSeconds, TimeUnit.SECONDS)
+                .join();
+    }
+}

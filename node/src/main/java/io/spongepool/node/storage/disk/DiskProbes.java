@@ -1,0 +1,98 @@
+package io.spongepool.node.storage.disk;
+
+import io.spongepool.node.os.ErrnoException;
+import io.spongepool.node.os.MemoryMapping;
+import io.spongepool.node.os.NativeFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Tests a disk by writing to an unlinked file. See journal/disk-store.md. */
+final class DiskProbes {
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final int WRITE_BYTES = 1 << 20;
+    private static final long MAX_TOTAL_BYTES = 256 << 20;
+
+    /** Excludes what a throttle's burst allowance or the drive's cache absorbs. */
+    private static final long WARM_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
+
+    /** The kernel keeps a page to which it has a transient reference. */
+    private static final int MAX_DROP_ATTEMPT_COUNT = 3;
+
+    private DiskProbes() {}
+
+    /** Returns the rate of direct writes to a file of up to {@code maxFileBytes}, which is at least 1 MiB. */
+    static long measureWriteRate(DiskDirectory directory, long maxFileBytes) throws IOException {
+        ByteBuffer buffer = createRandomBuffer(BUFFER_BYTES);
+        try (NativeFile file = directory.openTemporaryFile(true)) {
+            long startNanos = System.nanoTime();
+            long nowNanos = startNanos;
+            long sampleStartNanos = startNanos;
+            long sampleStartBytes = 0;
+            long bytes = 0;
+            for (; bytes < MAX_TOTAL_BYTES && nowNanos - startNanos < DURATION_NANOS; bytes += WRITE_BYTES) {
+                if (sampleStartBytes == 0 && nowNanos - startNanos >= WARM_UP_NANOS && bytes < MAX_TOTAL_BYTES / 2) {
+                    sampleStartNanos = nowNanos;
+                    sampleStartBytes = bytes;
+                }
+                file.writeFully(
+                        Stream.generate(buffer::duplicate)
+                                .limit(WRITE_BYTES / BUFFER_BYTES)
+                                .toList(),
+                        bytes % (maxFileBytes & -WRITE_BYTES));
+                nowNanos = System.nanoTime();
+            }
+            return (long) ((bytes - sampleStartBytes) * 1e9 / Math.max(1, nowNanos - sampleStartNanos));
+        }
+    }
+
+    /**
+     * Writes one page to the device, and returns whether {@code sync_file_range} sufficed for that. On overlayfs and ZFS
+     * it succeeds and writes nothing, which shows in a page that cannot be dropped or was never cached.
+     */
+    static boolean writeTestPage(DiskDirectory directory) throws IOException {
+        int length = MemoryMapping.PAGE_BYTES;
+        ByteBuffer buffer = createRandomBuffer(length);
+        try (NativeFile file = directory.openTemporaryFile(false)) {
+            for (int attempt = 0; attempt < MAX_DROP_ATTEMPT_COUNT; attempt++) {
+                file.writeFully(List.of(buffer.duplicate()), 0);
+                boolean cached = file.countCachedBytes(0, length) > 0;
+                waitForDevice(() -> file.writeBackRange(0, length));
+                file.dropRange(0, length);
+                if (cached && file.countCachedBytes(0, length) == 0) {
+                    return true;
+                }
+            }
+            waitForDevice(file::syncData);
+            return false;
+        }
+    }
+
+    private interface Sync {
+        void run() throws IOException;
+    }
+
+    /** The file system had space for the page, so a lack of space now is a failure of the device. */
+    private static void waitForDevice(Sync sync) throws IOException {
+        try {
+            sync.run();
+        } catch (ErrnoException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Returns incompressible, aligned bytes. A pooled buffer would leave an idle node with a pool chunk. */
+    private static ByteBuffer createRandomBuffer(int length) {
+        byte[] bytes = new byte[length];
+        ThreadLocalRandom.current().nextBytes(bytes);
+        return ByteBuffer.allocateDirect(length + NativeFile.BLOCK_BYTES)
+                .alignedSlice(NativeFile.BLOCK_BYTES)
+                .put(bytes)
+                .flip();
+    }
+}

@@ -1,0 +1,400 @@
+package io.spongepool.node.storage.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.disk.DiskAddress;
+import io.spongepool.core.port.SegmentFiles;
+import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.os.ErrnoException;
+import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.storage.Directories;
+import io.spongepool.node.storage.ThreadPools;
+import io.spongepool.node.storage.disk.DescriptorCache.Handle;
+import io.spongepool.node.storage.disk.DescriptorCache.Mode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the system calls of one disk directory on its own threads, so that a hung disk does not delay the others. */
+final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NativeSegmentFiles.class);
+    private static final int COPY_THREAD_COUNT =
+            Math.min(8, Runtime.getRuntime().availableProcessors() + 1);
+    private static final int RELEASE_THREAD_COUNT = 8;
+
+    private interface Call<T> {
+        T run() throws IOException;
+    }
+
+    private interface FileCall<T> {
+        T run(NativeFile file) throws IOException;
+    }
+
+    private interface FileAction {
+        void run(NativeFile file) throws IOException;
+    }
+
+    final DiskDirectory directory;
+
+    /** The results of the start-up. */
+    final CompletableFuture<Path> realPath;
+
+    final CompletableFuture<Map<Long, Integer>> initialListing;
+    final CompletableFuture<Attachment> initialAttachment;
+
+    private final DescriptorCache descriptors;
+    private final ByteBufAllocator allocator;
+    private final Executor core;
+    private final List<ExecutorService> pools = new ArrayList<>();
+    private final Executor checker = createPool("disk-check", 1);
+    private final Executor writers = createPool("cache-write", COPY_THREAD_COUNT);
+    private final Executor readers = createPool("cache-read", COPY_THREAD_COUNT);
+    private final Executor droppers = createPool("cache-drop", 2);
+    private final Executor releasers = createPool("disk-release", RELEASE_THREAD_COUNT);
+    // One thread for each step keeps the calls in order.
+    private final Executor writeSubmitter = createPool("disk-write", 1);
+    private final Executor writeWaiter = createPool("disk-write-wait", 1);
+    private final Executor readSubmitter = createPool("disk-read", 1);
+    private final Executor readWaiter = createPool("disk-read-wait", 1);
+
+    private @Nullable InitialState initialState;
+    private @Nullable ReadBatch readBatch;
+    private volatile boolean rangeSyncWorks = true;
+
+    /** Starts to list and attach the directory in the background, since the disk may hang. */
+    NativeSegmentFiles(DiskDirectory directory, int maxDescriptorCount, ByteBufAllocator allocator, Executor core) {
+        this.directory = directory;
+        this.allocator = allocator;
+        this.core = core;
+        descriptors = new DescriptorCache(directory::getSegmentPath, maxDescriptorCount);
+        realPath = startInitialCall(() -> Directories.resolveRealPath(directory.path));
+        // The chunks of a disk that is read-only, frozen or full are still readable.
+        initialListing = startInitialCall(directory::listSegments);
+        initialAttachment = startInitialCall(this::attachDirectory);
+        startHint(checker, () -> initialAttachment.isCompletedExceptionally() || writeTestPage());
+    }
+
+    @Override
+    public String getName() {
+        return directory.path.toString();
+    }
+
+    /** The first call ends the start-up. */
+    @Override
+    public InitialState getInitialState() {
+        if (initialState == null) {
+            Optional<Map<Long, Integer>> lengths = initialListing
+                    .handle((result, error) -> Optional.ofNullable(result))
+                    .getNow(Optional.empty());
+            initialState = initialListing
+                    .thenCompose(unused -> initialAttachment)
+                    .handle((attachment, error) -> error == null && lengths.isPresent()
+                            ? new InitialState(lengths, Optional.of(attachment), "")
+                            : new InitialState(lengths, Optional.empty(), describeStartError(error)))
+                    .getNow(new InitialState(lengths, Optional.empty(), describeStartError(null)));
+        }
+        return initialState;
+    }
+
+    @Override
+    public void listSegments(Callback<Map<Long, Integer>> callback) {
+        startCall(checker, directory::listSegments, callback);
+    }
+
+    @Override
+    public void attach(Callback<Attachment> callback) {
+        startCall(checker, this::attachDirectory, callback);
+    }
+
+    @Override
+    public void detach() {
+        checker.execute(this::closeFiles);
+    }
+
+    @Override
+    public void takeSample(Callback<Sample> callback) {
+        startCall(checker, directory::takeSample, callback);
+    }
+
+    @Override
+    public void writeTestBlock(Callback<Boolean> callback) {
+        startCall(checker, this::writeTestPage, callback);
+    }
+
+    @Override
+    public void measureWriteRate(long maxFileBytes, Callback<Long> callback) {
+        startCall(checker, () -> DiskProbes.measureWriteRate(directory, maxFileBytes), callback);
+    }
+
+    @Override
+    public void write(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
+        Call<Boolean> copy = createAction(
+                segmentId,
+                offset == 0 ? Mode.CREATE : Mode.WRITE,
+                file -> SlotCopier.writeSlots(file, offset, slots, allocator));
+        startCall(
+                writers,
+                () -> {
+                    try {
+                        directory.checkIdentity();
+                        return copy.run();
+                    } finally {
+                        slots.forEach(Payload::release);
+                    }
+                },
+                callback);
+    }
+
+    /** XFS frees its speculative allocation at the first close. The new descriptor keeps the file's errors. */
+    @Override
+    public void seal(long segmentId) {
+        startHint(writers, () -> {
+            descriptors.closeSegment(segmentId);
+            return createAction(segmentId, Mode.READ, file -> {}).run();
+        });
+    }
+
+    @Override
+    public void read(long segmentId, Range range, Callback<Payload> callback) {
+        Call<Payload> call = createCall(segmentId, Mode.READ, file -> {
+            ByteBuf buffer =
+                    allocator.directBuffer(range.length(), range.length()).writerIndex(range.length());
+            try {
+                file.readFully(buffer.nioBuffer(), range.offset());
+            } catch (IOException e) {
+                buffer.release();
+                throw e;
+            }
+            return new BufferPayload(buffer);
+        });
+        Supplier<Runnable> read = () -> runCall(call, callback);
+        if (readBatch == null || !readBatch.tryAddRead(read, range.length())) {
+            ReadBatch batch = new ReadBatch(core);
+            batch.tryAddRead(read, range.length());
+            readBatch = batch;
+            // The reads of the current core task join the batch before it starts.
+            core.execute(() -> readers.execute(batch));
+        }
+    }
+
+    @Override
+    public void writeBack(long segmentId, Range range, Callback<Boolean> callback) {
+        Call<Boolean> submit =
+                createAction(segmentId, Mode.READ, file -> file.startWriteBack(range.offset(), range.length()));
+        Call<Boolean> wait = createAction(segmentId, Mode.READ, file -> waitForWrite(file, range));
+        startTransfer(writeSubmitter, submit, writeWaiter, wait, callback);
+    }
+
+    @Override
+    public void load(long segmentId, Range range, Callback<Boolean> callback) {
+        Call<Boolean> submit =
+                createAction(segmentId, Mode.READ, file -> file.prefetchRange(range.offset(), range.length()));
+        Call<Boolean> wait = createAction(segmentId, Mode.READ, file -> file.waitForPage(range.getEnd() - 1));
+        startTransfer(readSubmitter, submit, readWaiter, wait, callback);
+    }
+
+    @Override
+    public void activate(long segmentId, Range range) {
+        startHint(droppers, createAction(segmentId, Mode.READ, file -> {
+            if (file.countCachedBytes(range.offset(), range.length()) == range.length()) {
+                file.activateRange(range.offset(), range.length());
+            }
+        }));
+    }
+
+    @Override
+    public void drop(long segmentId, List<Range> ranges, Callback<Map<Range, Integer>> callback) {
+        FileCall<Map<Range, Integer>> call = file -> {
+            Map<Range, Integer> residentBytesByRange = new LinkedHashMap<>();
+            for (Range range : ranges) {
+                file.dropRange(range.offset(), range.length());
+                int bytes = file.countCachedBytes(range.offset(), range.length());
+                if (bytes > 0) {
+                    residentBytesByRange.put(range, bytes);
+                }
+            }
+            return residentBytesByRange;
+        };
+        startCall(droppers, createCall(segmentId, Mode.READ, call), callback);
+    }
+
+    @Override
+    public void findResidentPages(long segmentId, int[] offsets, Callback<boolean[]> callback) {
+        startCall(droppers, createResidencyCall(segmentId, offsets), callback);
+    }
+
+    @Override
+    public boolean isResident(long segmentId, int offset) {
+        try {
+            return createResidencyCall(segmentId, new int[] {offset}).run()[0];
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public void punch(long segmentId, List<Range> ranges, Callback<Boolean> callback) {
+        Call<Boolean> punch = createAction(segmentId, Mode.WRITE, file -> {
+            for (Range range : ranges) {
+                file.punchHole(range.offset(), range.length());
+            }
+        });
+        startCall(
+                releasers,
+                () -> {
+                    directory.checkIdentity();
+                    return punch.run();
+                },
+                callback);
+    }
+
+    @Override
+    public void unlink(long segmentId, Callback<Boolean> callback) {
+        startCall(
+                releasers,
+                () -> {
+                    directory.checkIdentity();
+                    Files.deleteIfExists(directory.getSegmentPath(segmentId));
+                    descriptors.closeSegment(segmentId);
+                    return true;
+                },
+                callback);
+    }
+
+    /** Keeps the files, for the next process to restore. */
+    @Override
+    public void close() {
+        pools.forEach(ThreadPools::stopPool);
+        closeFiles();
+    }
+
+    private Attachment attachDirectory() throws IOException {
+        Attachment attachment = directory.attach();
+        descriptors.enableCaching();
+        return attachment;
+    }
+
+    private void closeFiles() {
+        descriptors.disableCaching();
+        directory.lock.close();
+    }
+
+    private boolean writeTestPage() throws IOException {
+        rangeSyncWorks = DiskProbes.writeTestPage(directory);
+        return true;
+    }
+
+    private void waitForWrite(NativeFile file, Range range) throws IOException {
+        if (rangeSyncWorks) {
+            file.writeBackRange(range.offset(), range.length());
+        } else {
+            file.syncData();
+        }
+    }
+
+    private Call<boolean[]> createResidencyCall(long segmentId, int[] offsets) {
+        return createCall(segmentId, Mode.READ, file -> file.findCachedPages(offsets, DiskAddress.MAX_SEGMENT_BYTES));
+    }
+
+    private Call<Boolean> createAction(long segmentId, Mode mode, FileAction action) {
+        return createCall(segmentId, mode, file -> {
+            action.run(file);
+            return true;
+        });
+    }
+
+    private <T> Call<T> createCall(long segmentId, Mode mode, FileCall<T> call) {
+        return () -> {
+            try (Handle handle = descriptors.openSegment(segmentId, mode)) {
+                return call.run(handle.file);
+            }
+        };
+    }
+
+    private <T> void startCall(Executor pool, Call<T> call, Callback<T> callback) {
+        pool.execute(() -> core.execute(runCall(call, callback)));
+    }
+
+    private void startTransfer(
+            Executor submitter, Call<Boolean> submit, Executor waiter, Call<Boolean> wait, Callback<Boolean> callback) {
+        submitter.execute(() -> {
+            try {
+                submit.run();
+                startCall(waiter, wait, callback);
+            } catch (IOException e) {
+                waiter.execute(() -> core.execute(() -> callback.onFailure(createFailure(e))));
+            }
+        });
+    }
+
+    /** Runs a call whose failure costs only time, and is reported by a later call if it lasts. */
+    private static void startHint(Executor pool, Call<?> call) {
+        pool.execute(() -> {
+            try {
+                call.run();
+            } catch (IOException e) {
+                LOG.debug("A hint to the kernel failed", e);
+            }
+        });
+    }
+
+    private <T> CompletableFuture<T> startInitialCall(Call<T> call) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return call.run();
+                    } catch (IOException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                checker);
+    }
+
+    /** Returns the task that passes the result of {@code call} to {@code callback}. */
+    private static <T> Runnable runCall(Call<T> call, Callback<T> callback) {
+        try {
+            T result = call.run();
+            return () -> callback.onSuccess(result);
+        } catch (IOException e) {
+            return () -> callback.onFailure(createFailure(e));
+        }
+    }
+
+    private static Failure createFailure(IOException error) {
+        Failure.Kind kind = ErrnoException.isOutOfSpace(error) ? Failure.Kind.NO_SPACE : Failure.Kind.UNAVAILABLE;
+        return new Failure(ErrnoException.isTransient(error) ? Failure.Kind.TRANSIENT : kind, describeError(error));
+    }
+
+    private static String describeStartError(@Nullable Throwable error) {
+        return error == null ? "The disk did not answer at start-up" : describeError(requireNonNull(error.getCause()));
+    }
+
+    private static String describeError(Throwable error) {
+        return error.getClass() == IOException.class || error instanceof ErrnoException
+                ? String.valueOf(error.getMessage())
+                : error.toString();
+    }
+
+    private Executor createPool(String name, int threadCount) {
+        pools.add(ThreadPools.createPool(name, threadCount));
+        return pools.get(pools.size() - 1);
+    }
+}

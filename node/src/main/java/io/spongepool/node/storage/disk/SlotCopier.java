@@ -1,0 +1,62 @@
+package io.spongepool.node.storage.disk;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.port.DiskStore;
+import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.os.NativeFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Copies consecutive slots to a file, with few system calls for small ones. */
+final class SlotCopier {
+    /**
+     * Slots share a call up to this size. The kernel may put the bytes of one call in one large page, which it then
+     * drops only whole.
+     */
+    private static final int MAX_SHARED_CALL_BYTES = 256 << 10;
+
+    /** With the padding, the 64 smallest slots of a call have the 1,024 buffers that the kernel accepts. */
+    private static final int MAX_COMPONENT_COUNT = 15;
+
+    private static final int MAX_SHARED_SLOT_BYTES = 32 << 10;
+    private static final ByteBuffer PADDING = ByteBuffer.allocateDirect(DiskStore.BLOCK_BYTES);
+
+    private SlotCopier() {}
+
+    /** Borrows {@code slots}. */
+    static void writeSlots(NativeFile file, int offset, List<Payload> slots, ByteBufAllocator allocator)
+            throws IOException {
+        List<ByteBuf> copies = new ArrayList<>();
+        List<ByteBuffer> buffers = new ArrayList<>();
+        int callOffset = offset;
+        int callBytes = 0;
+        try {
+            for (int index = 0; index < slots.size(); index++) {
+                ByteBuf source = BufferPayload.unwrap(slots.get(index));
+                int length = source.readableBytes();
+                if (!source.isDirect() || source.nioBufferCount() > MAX_COMPONENT_COUNT) {
+                    source = allocator.directBuffer(length).writeBytes(source, source.readerIndex(), length);
+                    copies.add(source);
+                }
+                Collections.addAll(buffers, source.nioBuffers());
+                buffers.add(PADDING.slice(0, DiskStore.getSlotBytes(length) - length));
+                callBytes += DiskStore.getSlotBytes(length);
+                if (index + 1 == slots.size()
+                        || Math.max(length, slots.get(index + 1).length()) > MAX_SHARED_SLOT_BYTES
+                        || callBytes + MAX_SHARED_SLOT_BYTES > MAX_SHARED_CALL_BYTES) {
+                    file.writeFully(buffers, callOffset);
+                    buffers.clear();
+                    callOffset += callBytes;
+                    callBytes = 0;
+                }
+            }
+        } finally {
+            copies.forEach(ByteBuf::release);
+        }
+    }
+}
