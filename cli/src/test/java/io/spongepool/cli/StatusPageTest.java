@@ -135,7 +135,8 @@ final class StatusPageTest {
         for (SpillSession session : sessions) {
             session.close();
         }
-        browser.waitForText("#problems", "Data lost", "task attempt_1_r_000001_0 was still unreadable");
+        browser.waitForText("#problems", "Data lost");
+        browser.waitForText("#problems", text -> assertThat(browser.findElement("#problems").getDomProperty("textContent")).contains("task attempt_1_r_000001_0 was still unreadable"));
         cluster.getNode(4).stop();
         cluster.getNode(4).start();
         assertThat(readOutput("status", "--all", "--socket", cluster.getNode(4).getSocket()))
