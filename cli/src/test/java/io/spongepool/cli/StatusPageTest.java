@@ -136,7 +136,10 @@ final class StatusPageTest {
             session.close();
         }
         browser.waitForText("#problems", "Data lost");
-        browser.waitForText("#problems", text -> assertThat(browser.findElement("#problems").getDomProperty("textContent")).contains("task attempt_1_r_000001_0 was still unreadable"));
+        browser.waitForText(
+                "#problems",
+                text -> assertThat(browser.findElement("#problems").getDomProperty("textContent"))
+                        .contains("task attempt_1_r_000001_0 was still unreadable"));
         cluster.getNode(4).stop();
         cluster.getNode(4).start();
         assertThat(readOutput("status", "--all", "--socket", cluster.getNode(4).getSocket()))

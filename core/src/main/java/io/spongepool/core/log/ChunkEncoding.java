@@ -23,6 +23,8 @@ public final class ChunkEncoding {
     private final byte[] tags;
 
     /**
+     * Describes a chunk of {@code plainLength} bytes.
+     *
      * @param blockBytes the plaintext length of each block but the last, a power of two
      * @param storedEndOffsets where each stored block ends, or {@link #UNCOMPRESSED}. A block is compressed if it is
      *     shorter than its plaintext

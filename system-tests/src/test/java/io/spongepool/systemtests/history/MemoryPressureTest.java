@@ -23,11 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class MemoryPressureTest extends FaultTestBase {
     private static final long DISK_BYTES_PER_SECOND = 50 * MIB;
+    private static final long CGROUP_BYTES = 1024 * MIB;
+    /** As docs/memory.md has it for a node that serves one task: the JVM, staging.size and client-buffer.size. */
+    private static final long OWNER_MEMORY_BYTES = 256 * MIB + 128 * MIB + CGROUP_BYTES / 16;
+
     private static final String UNLIMITED_RATE = "1t";
 
     private final Map<Integer, MemoryCgroup> cgroups = new HashMap<>();
     private final Map<Integer, TestDisk> disks = new HashMap<>();
-    private long cgroupBytes = 1024 * MIB;
     private long growthBytes = 680 * MIB;
 
     @Test
@@ -35,16 +38,14 @@ class MemoryPressureTest extends FaultTestBase {
         fillLenders(LENDER, OTHER_LENDER);
         startGrowth(UNLIMITED_RATE);
         waitForGrowth();
-        waitForMetric(LENDER, "POOL_LIMIT_BYTES", cgroupBytes / 2);
+        waitForMetric(LENDER, "POOL_LIMIT_BYTES", CGROUP_BYTES / 2);
     }
 
     @Test
     void survivesGrowthOnOwnerWithFullDisk() throws Exception {
-        // An owner also has about 150 MiB of staging and client buffers on tmpfs.
-        cgroupBytes = 1536 * MIB;
-        growthBytes = 1000 * MIB;
+        growthBytes = CGROUP_BYTES - OWNER_MEMORY_BYTES;
         startCluster(limitNodes(OWNER).setting(OWNER, "placement.strict-tier-order", "true"));
-        cluster.startLoad(OWNER, "--data=1g").waitUntilReady();
+        cluster.startLoad(OWNER, "--data=640m").waitUntilReady();
         waitForPageCache(OWNER);
         disks.get(OWNER).fillFreeSpace();
         startGrowth(UNLIMITED_RATE);
@@ -110,7 +111,7 @@ class MemoryPressureTest extends FaultTestBase {
         RecordedCluster.waitUntil(
                 "the reserved memory is free",
                 Duration.ofSeconds(30),
-                () -> cluster.recordSample(LENDER).getValue(Sample.CACHED_BYTES) < cgroupBytes - growthBytes);
+                () -> cluster.recordSample(LENDER).getValue(Sample.CACHED_BYTES) < CGROUP_BYTES - growthBytes);
     }
 
     /** Gives each of the nodes a memory cgroup and a disk of its own. */
@@ -120,7 +121,7 @@ class MemoryPressureTest extends FaultTestBase {
         for (int nodeIndex : nodeIndexes) {
             MemoryCgroup cgroup =
                     registerResource(MemoryCgroup.tryCreate().orElseGet(() -> abort("Needs root and cgroup v1")));
-            cgroup.setLimit(cgroupBytes);
+            cgroup.setLimit(CGROUP_BYTES);
             TestDisk disk = registerResource(new TestDisk(directory.resolve("mount-" + nodeIndex), "3G"));
             disk.setWriteRate(DISK_BYTES_PER_SECOND);
             builder.commandPrefix(nodeIndex, cgroup.getCommandPrefix())
@@ -148,7 +149,7 @@ class MemoryPressureTest extends FaultTestBase {
         RecordedCluster.waitUntil(
                 "the pool of node " + nodeIndex + " leaves no room for the growing process",
                 Duration.ofMinutes(2),
-                () -> cluster.recordSample(nodeIndex).getValue(Sample.CACHED_BYTES) > cgroupBytes - growthBytes);
+                () -> cluster.recordSample(nodeIndex).getValue(Sample.CACHED_BYTES) > CGROUP_BYTES - growthBytes);
     }
 
     private void startGrowth(String rate) throws IOException {
