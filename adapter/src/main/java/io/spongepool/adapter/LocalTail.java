@@ -44,9 +44,7 @@ final class LocalTail extends OutputStream {
             throw new IOException("The local file of " + name + " is closed");
         }
         if (output == null) {
-            store.switchToLocalDisk(
-                    SpillCounter.FALLBACK_REFUSED,
-                    "the node refused a write to " + name + " for lack of space or quota");
+            store.recordOverflow(name);
             file = allocator.allocateFile(name);
             store.addLocalTail(this);
             output = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES);

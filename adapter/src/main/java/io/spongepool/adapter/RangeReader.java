@@ -28,17 +28,12 @@ final class RangeReader implements Closeable {
     private long bufferStart;
     private long bufferEnd;
 
-    RangeReader(StoredFile file, @Nullable HeapContent heapContent, @Nullable SpillFile head, LocalTail tail)
-            throws IOException {
+    RangeReader(StoredFile file, @Nullable SpillFile head, LocalTail tail) throws IOException {
         this.file = file;
         this.tail = tail;
         this.fileLength = file.getLength();
         this.headLength = fileLength - tail.getLength();
         this.headInput = head == null || headLength == 0 ? null : head.openInputStream();
-        if (heapContent != null) {
-            buffer = heapContent.getArray();
-            bufferEnd = fileLength;
-        }
     }
 
     /** Requires a {@code position} below the file's length. */

@@ -38,15 +38,12 @@ public final class SpillStore implements AutoCloseable {
     private final AtomicReference<@Nullable Fallback> fallback = new AtomicReference<>();
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong sealedFileCount = new AtomicLong();
-    private final AtomicLong heapBytes = new AtomicLong();
-    private final HeapBudget heapBudget = new HeapBudget();
     private final Set<LocalTail> localTails = ConcurrentHashMap.newKeySet();
     private final Map<SpillCounter, Long> publishedCounters = new EnumMap<>(SpillCounter.class);
     private @Nullable OpenListener openListener;
     private @Nullable Fallback bypass;
     private long failedOpenNanos;
-    private @Nullable SpillSession session;
-    private boolean allowsHeapFiles;
+    private volatile @Nullable SpillSession session;
     private volatile boolean isClosed;
 
     private static final class Fallback {
@@ -84,14 +81,6 @@ public final class SpillStore implements AutoCloseable {
         openListener = listener;
     }
 
-    /**
-     * Keeps files in the heap, and opens no session, while they total at most 4 MiB. They count as local memory. For
-     * engines whose tasks may last only milliseconds.
-     */
-    public synchronized void allowHeapFiles() {
-        allowsHeapFiles = true;
-    }
-
     public FailureRecord getFailureRecord() {
         return failureRecord;
     }
@@ -120,12 +109,7 @@ public final class SpillStore implements AutoCloseable {
 
     /** Returns a file that starts in Spongepool if it can, and otherwise in the file that {@code allocator} names. */
     public synchronized StoredFile createFile(String name, LocalFileAllocator allocator) {
-        boolean startsInHeap =
-                allowsHeapFiles && session == null && bypass == null && fallback.get() == null && !isClosed;
-        LocalTail tail = new LocalTail(this, name, allocator);
-        return startsInHeap
-                ? new StoredFile(this, name, new HeapContent(heapBudget), null, tail)
-                : new StoredFile(this, name, null, createHead(), tail);
+        return new StoredFile(this, name, createHead(), new LocalTail(this, name, allocator));
     }
 
     /** Sends all later files to local disk, counts the attempt in {@code FALLBACK_TASKS} and {@code cause}, and warns once. */
@@ -178,7 +162,6 @@ public final class SpillStore implements AutoCloseable {
         }
         isClosed = true;
         closeSession();
-        heapBudget.close();
         for (LocalTail tail : localTails) {
             tail.delete();
         }
@@ -186,7 +169,7 @@ public final class SpillStore implements AutoCloseable {
     }
 
     /** Returns null if the file must go to local disk. */
-    synchronized @Nullable SpillFile createHead() {
+    private @Nullable SpillFile createHead() {
         if (tryOpen() && session != null && fallback.get() == null) {
             try {
                 return session.createFile();
@@ -197,9 +180,17 @@ public final class SpillStore implements AutoCloseable {
         return null;
     }
 
-    void recordHeapFile(long length) {
-        heapBytes.addAndGet(length);
-        recordSealedFile(length);
+    /** Takes no lock; see {@link #switchToLocalDisk}. */
+    void recordOverflow(String fileName) {
+        SpillSession current = session;
+        if (current != null && current.isRegistered()) {
+            switchToLocalDisk(
+                    SpillCounter.FALLBACK_REFUSED,
+                    "the node refused a write to " + fileName + " for lack of space or quota");
+        } else {
+            switchToLocalDisk(
+                    SpillCounter.FALLBACK_NO_NODE, "the node has not opened the session that " + fileName + " needs");
+        }
     }
 
     boolean isClosed() {
@@ -227,22 +218,14 @@ public final class SpillStore implements AutoCloseable {
         SpillStatistics statistics = fetchStatistics();
         return Optional.of(taskName + " spilled " + sealedBytes + " bytes in " + sealedFileCount
                 + " files to Spongepool and was blocked for " + TimeUnit.NANOSECONDS.toMillis(statistics.blockedNanos())
-                + " ms; " + statistics.writtenBytes()
-                + (heapBytes.get() == 0 ? "" : "; " + heapBytes + " bytes stayed in the heap"));
+                + " ms; " + statistics.writtenBytes());
     }
 
     private SpillStatistics fetchStatistics() {
         SpillStatistics statistics =
                 session == null ? new SpillStatistics(TierBytes.ZERO, 0, 0) : session.getStatistics();
-        TierBytes stored = statistics.writtenBytes();
         return new SpillStatistics(
-                new TierBytes(
-                        stored.localMemory() + heapBytes.get(),
-                        stored.remoteMemory(),
-                        stored.localDisk(),
-                        stored.remoteDisk()),
-                statistics.readBytes(),
-                statistics.blockedNanos() + failedOpenNanos);
+                statistics.writtenBytes(), statistics.readBytes(), statistics.blockedNanos() + failedOpenNanos);
     }
 
     private void openSession() {

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A spill file that is written once and then read. Its head is in Spongepool, and its tail, which is empty unless a
- * write was refused, is in a local file. A small file may be wholly in the heap instead. Thread-safe; its streams are not.
+ * write was refused, is in a local file. Thread-safe; its streams are not.
  *
  * <p>A failed read or write throws a plain {@code IOException} and enters the attempt's {@link FailureRecord}.
  */
@@ -24,8 +24,7 @@ public final class StoredFile {
     private final String name;
     private final LocalTail tail;
     private final StoredOutputStream output = new StoredOutputStream(this);
-    private volatile @Nullable HeapContent heapContent;
-    private volatile @Nullable SpillFile head;
+    private final @Nullable SpillFile head;
     private @Nullable OutputStream destination;
     private volatile @Nullable Throwable writeFailure;
     private volatile boolean isRecoverable;
@@ -35,16 +34,10 @@ public final class StoredFile {
     /** Engines reopen a file for each partition or batch. Reusing the reader keeps its buffer and its prefetch. */
     private @Nullable RangeReader idleReader;
 
-    StoredFile(
-            SpillStore store,
-            String name,
-            @Nullable HeapContent heapContent,
-            @Nullable SpillFile head,
-            LocalTail tail) {
+    StoredFile(SpillStore store, String name, @Nullable SpillFile head, LocalTail tail) {
         this.store = store;
         this.failureRecord = store.getFailureRecord();
         this.name = name;
-        this.heapContent = heapContent;
         this.head = head;
         this.tail = tail;
     }
@@ -68,8 +61,7 @@ public final class StoredFile {
             if (isDeleted || !isSealed) {
                 throw new IOException(isDeleted ? "it is deleted" : "its output stream is still open");
             }
-            return new StoredInputStream(
-                    this, reader != null ? reader : new RangeReader(this, heapContent, head, tail));
+            return new StoredInputStream(this, reader != null ? reader : new RangeReader(this, head, tail));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             failureRecord.recordFailure("open", name, e);
             throw failureRecord.describeFailure("open", name, e);
@@ -123,9 +115,6 @@ public final class StoredFile {
         } catch (IOException e) {
             LOGGER.warn("Spongepool could not delete spill file {}; it is freed when the task ends", name, e);
         }
-        if (heapContent != null) {
-            heapContent.release();
-        }
         tail.delete();
         return true;
     }
@@ -136,19 +125,12 @@ public final class StoredFile {
     }
 
     boolean startsInPool() {
-        return head != null || heapContent != null;
+        return head != null;
     }
 
     void appendBytes(byte[] source, int offset, int count) throws IOException {
         checkWritable();
         try {
-            HeapContent content = heapContent;
-            if (content != null) {
-                if (content.tryAppend(source, offset, count)) {
-                    return;
-                }
-                moveOutOfHeap(content);
-            }
             openDestination().write(source, offset, count);
         } catch (IOException | RuntimeException | Error e) {
             throw handleWriteFailure(e);
@@ -163,9 +145,7 @@ public final class StoredFile {
         try {
             openDestination().close();
             tail.close();
-            long storedBytes = (heapContent == null ? 0 : heapContent.getLength())
-                    + (head == null ? 0 : head.length())
-                    + tail.getLength();
+            long storedBytes = (head == null ? 0 : head.length()) + tail.getLength();
             if (storedBytes != getLength()) {
                 throw new IOException(storedBytes + " of " + getLength() + " bytes are stored");
             }
@@ -175,8 +155,6 @@ public final class StoredFile {
         isSealed = true;
         if (head != null) {
             store.recordSealedFile(head.length());
-        } else if (heapContent != null) {
-            store.recordHeapFile(getLength());
         }
     }
 
@@ -197,21 +175,6 @@ public final class StoredFile {
             idleReader = reader;
         } else {
             closeReader(reader);
-        }
-    }
-
-    private void moveOutOfHeap(HeapContent content) throws IOException {
-        if (isDeleted) {
-            throw new IOException("it is deleted");
-        }
-        head = store.createHead();
-        heapContent = null;
-        try {
-            if (content.getLength() > 0) {
-                openDestination().write(content.getArray(), 0, content.getLength());
-            }
-        } finally {
-            content.release();
         }
     }
 

@@ -142,35 +142,27 @@ class SpillStoreTest {
     }
 
     @Test
-    void opensNoSessionWhileSmallFilesFitInTheHeap() throws IOException {
-        // The stores together reserve more than the JVM's budget, so close() must release the undeleted file.
-        for (long index = 0; index < Runtime.getRuntime().maxMemory() / 64 / (2 << 20) + 2; index++) {
-            try (SpillStore store = createStore(0)) {
-                store.allowHeapFiles();
+    void needsHungNodeOnlyBeyondTheInitialGrant() throws IOException {
+        try (LocalCluster hungCluster = LocalCluster.builder(directory.resolve("hung"))
+                .nodeCount(1)
+                .memoryBytes(64L << 20)
+                .enableShortCircuit()
+                .start()) {
+            hungCluster.getNode(0).pause();
+            try (SpillStore store =
+                    new SpillStore(hungCluster.getNode(0).getSocket().toString(), "test task", false)) {
                 writeFile(store, "deleted", 2 << 20).delete();
                 verifyContent(writeFile(store, "empty", 0), 0);
-                verifyContent(writeFile(store, "kept", 2 << 20), 2 << 20);
-                assertThat(store.isOpen()).isFalse();
-                counters.clear();
+                StoredFile small = writeFile(store, "kept", 2 << 20);
                 assertThat(publishCounters(store))
                         .isEqualTo(Map.of(SPILLED_BYTES, 4L << 20, SpillCounter.LOCAL_MEMORY_BYTES, 4L << 20));
-            }
-        }
-    }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void movesFileThatOutgrowsTheHeap(boolean hasNode) throws IOException {
-        int length = HeapBudget.ATTEMPT_LIMIT_BYTES;
-        try (SpillStore store =
-                hasNode ? createStore(0) : new SpillStore(directory + "/absent.sock", "test task", false)) {
-            store.allowHeapFiles();
-            StoredFile small = writeFile(store, "small", 1000);
-            StoredFile large = writeFile(store, "large", length);
-            verifyContent(small, 1000);
-            verifyContent(large, length);
-            assertThat(large.getLocalBytes()).isEqualTo(hasNode ? 0 : length);
-            assertThat(publishCounters(store)).containsEntry(SPILLED_BYTES, 1000L + (hasNode ? length : 0));
+                StoredFile large = writeFile(store, "large", 16 << 20);
+                verifyContent(small, 2 << 20);
+                verifyContent(large, 16 << 20);
+                assertThat(large.getLocalBytes()).isBetween(10L << 20, 12L << 20);
+                assertThat(publishCounters(store)).containsEntry(SpillCounter.FALLBACK_NO_NODE, 1L);
+            }
         }
     }
 

@@ -113,6 +113,27 @@ public abstract class AbstractAgentTest {
     }
 
     @Test
+    protected void writesLocalBytesItselfAndTheRestThroughTheNode() throws IOException {
+        try (LocalCluster localCluster = LocalCluster.builder(
+                                createJobDirectory().resolve("cluster"))
+                        .nodeCount(1)
+                        .memoryBytes(16L << 20)
+                        .enableShortCircuit()
+                        .start();
+                JobProcess job = startBarrierJob(getAgentOptions(localCluster.getNode(0)))) {
+            job.waitForBarrier();
+            assertThat(job.findFiles(getLocalSpillPrefix())).isEmpty();
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+            LocalNode node = localCluster.getNode(0);
+            assertThat(node.getMetric("SHORT_CIRCUIT_BYTES_TOTAL"))
+                    .isGreaterThan(8L << 20)
+                    .isLessThan(node.getMetric("APPENDED_BYTES_TOTAL"));
+        }
+    }
+
+    @Test
     protected void usesLocalDiskWithoutNode() throws IOException {
         getOwner().kill();
         verifyFallbackToLocalDisk("Spongepool is unavailable");
@@ -180,12 +201,9 @@ public abstract class AbstractAgentTest {
         long loggedBytes = job.findLogLines(" files to Spongepool").stream()
                 .mapToLong(line -> Long.parseLong(line.replaceFirst(".* spilled (\\d+) bytes .*", "$1")))
                 .sum();
-        long sentBytes = loggedBytes
-                - job.findLogLines(" bytes stayed in the heap").stream()
-                        .mapToLong(line -> Long.parseLong(line.replaceFirst(".* (\\d+) bytes stayed .*", "$1")))
-                        .sum();
         // The node also counts the client's checksums, which add just under 0.1%.
-        assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isBetween(sentBytes, sentBytes + sentBytes / 1000);
+        assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL"))
+                .isBetween(loggedBytes, loggedBytes + loggedBytes / 1000);
         return loggedBytes;
     }
 

@@ -63,6 +63,7 @@ final class ClusterCommand {
         @Override
         public Integer call() throws IOException {
             ClusterBuilder builder = LocalCluster.builder(directory)
+                    .enableShortCircuit()
                     .nodeCount(nodeCount)
                     .memoryBytes(memoryBytes)
                     .diskBytes(diskBytes)

@@ -49,6 +49,7 @@ final class ClusterCommandTest {
                     .containsExactlyInAnyOrder(
                             "node.properties",
                             "node.sock",
+                            "node.sock.grant",
                             "node.sock.pipes",
                             "node.pid",
                             "node.log",

@@ -7,7 +7,6 @@ import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +23,6 @@ final class AppendPipeline extends BufferHolder {
     /** Changed under both locks. */
     private @Nullable TransferBuffer buffer;
 
-    /** A reference to the submitted first mebibyte, while the file may still be small enough for the cache. */
-    private @Nullable TransferBuffer headBuffer;
-
     /** The buffer, positioned at the next byte and limited to the current block's payload. */
     private ByteBuffer view = NO_BYTES;
 
@@ -38,10 +34,13 @@ final class AppendPipeline extends BufferHolder {
 
     private boolean overflowing;
 
+    /** Whether the session's thread will write the refused bytes. Guarded by the memory's lock. */
+    private boolean overflowScheduled;
+
     /** What the first failed write has thrown. The file lacks bytes that the caller has passed. */
     private @Nullable Throwable writeFailure;
 
-    AppendPipeline(SpillFile file, @Nullable OutputStream overflow) {
+    AppendPipeline(NodeFile file, @Nullable OutputStream overflow) {
         super(file);
         this.overflow = overflow;
         this.appends = new UnacknowledgedAppends(file, overflow != null);
@@ -93,6 +92,11 @@ final class AppendPipeline extends BufferHolder {
         return requireNonNull(overflow);
     }
 
+    @Override
+    boolean needsBuffer() {
+        return appends.getFailure() == null;
+    }
+
     /** Makes all later calls fail, because an earlier one has thrown {@code cause}. */
     void recordFailure(Throwable cause) {
         writeFailure = writeFailure == null ? cause : writeFailure;
@@ -122,55 +126,60 @@ final class AppendPipeline extends BufferHolder {
         checkWritable();
     }
 
-    /** Seals the file. After a failure, seals it at its acknowledged length, marks it as truncated and throws. */
+    /** Seals the file. After a failure, seals it at its acknowledged length, and throws. */
     void sealFile() throws IOException {
         boolean whole = false;
         try {
             file.checkUsable();
-            if (writeFailure != null || !sealInBackground()) {
-                flushBuffer(FrameHeader.SEAL);
-                if (appends.getFailure() != null) {
-                    appends.sealAcknowledgedBytes();
-                }
-                checkWritable();
+            flushBuffer(FrameHeader.SEAL);
+            if (appends.getFailure() != null) {
+                appends.sealAcknowledgedBytes();
             }
+            checkWritable();
             whole = true;
-        } catch (IOException e) {
-            if (file.state != SpillFile.State.DELETED) {
-                throw e;
-            }
         } finally {
             if (!whole) {
                 file.endOffset.set(appends.getAcknowledgedOffset());
             }
-            file.finishWriting(whole);
+            file.finishWriting();
             releaseResources();
         }
     }
 
     @Override
     int getHeldBytes() {
-        return appends.getRefusedBytes()
-                + (buffer == null ? 0 : buffer.getCapacity())
-                + (headBuffer == null ? 0 : headBuffer.getCapacity());
+        return (overflowScheduled ? 0 : appends.getRefusedBytes()) + (buffer == null ? 0 : buffer.getCapacity());
     }
 
+    /**
+     * Refused bytes go to the overflow stream on a thread of the session. That stream may block, and an interrupt of the caller,
+     * which may belong to another task, could close it.
+     */
     @Override
     void evictBuffers() {
-        boolean refused;
         memory.lock.lock();
         try {
             submitBuffer(0);
             connection.sendBatch();
             if (!file.isUsable()) {
                 appends.discardRefusedBytes();
+            } else if (appends.getRefusedBytes() > 0 && !overflowScheduled) {
+                overflowScheduled = true;
+                session.executeInBackground(this::moveRefusedBytes);
             }
-            refused = appends.getRefusedBytes() > 0;
         } finally {
             memory.lock.unlock();
         }
-        if (refused) {
-            moveToOverflow();
+    }
+
+    private void moveRefusedBytes() {
+        streamLock.lock();
+        try {
+            if (!overflowing && file.isUsable()) {
+                moveToOverflow();
+            }
+        } finally {
+            streamLock.unlock();
         }
     }
 
@@ -179,16 +188,7 @@ final class AppendPipeline extends BufferHolder {
         memory.lock.lock();
         try {
             int shareBytes = session.getWriterShareBytes(this, view.position());
-            if (bufferOffset == 0 && buffer != null && enlargeFirstBuffer(buffer, shareBytes, callBytes)) {
-                return;
-            }
-            TransferBuffer head = bufferOffset == 0
-                            && view.position() == ProtocolLimits.SEGMENT_BYTES
-                            && BlockFormat.toPosition(view.position()) + callBytes <= SmallFileCache.MAX_FILE_BYTES
-                    ? requireNonNull(buffer).retain()
-                    : null;
             submitBuffer(0);
-            headBuffer = head;
             connection.sendBatch();
             while (session.isAppendWindowFull()) {
                 connection.awaitProgress();
@@ -201,35 +201,13 @@ final class AppendPipeline extends BufferHolder {
             TransferBuffer next = memory.awaitBuffer(
                     this,
                     session.appendPool,
-                    Math.min(chunkBytes, chooseBufferBytes(bufferOffset, shareBytes, callBytes)));
-            setBuffer(next, Math.min(chunkBytes, next.getCapacity() - blockIndex));
+                    Math.min(chunkBytes, chooseBufferBytes(file.startPosition + bufferOffset, shareBytes, callBytes)));
+            if (next != null) {
+                setBuffer(next, Math.min(chunkBytes, next.getCapacity() - blockIndex));
+            }
         } finally {
             memory.lock.unlock();
         }
-    }
-
-    /** Keeps a small file in one buffer, which the cache can take. */
-    private boolean enlargeFirstBuffer(TransferBuffer first, int shareBytes, int callBytes) {
-        int length = view.position();
-        int bytes = chooseBufferBytes(Math.max(4L * length, 2L * callBytes), shareBytes, 0);
-        TransferBuffer larger =
-                bytes > length && BlockFormat.toPosition(length) + callBytes <= SmallFileCache.MAX_FILE_BYTES
-                        ? memory.allocateBuffer(session.appendPool, bytes)
-                        : null;
-        if (larger == null) {
-            return false;
-        }
-        setBuffer(larger, larger.getCapacity());
-        memory.lock.unlock();
-        try {
-            view.clear();
-            view.put(first.createView(length)).limit(length + BlockFormat.PAYLOAD_BYTES);
-            uncheckedIndex = length;
-        } finally {
-            memory.lock.lock();
-            first.release();
-        }
-        return true;
     }
 
     private static int chooseBufferBytes(long preferredBytes, int shareBytes, int callBytes) {
@@ -262,34 +240,6 @@ final class AppendPipeline extends BufferHolder {
         return session.blockFormat.computeChecksum(crc, file.id, bufferOffset + view.position());
     }
 
-    /** Hands a file whose bytes are all here to the cache and sends the rest, or returns false. */
-    private boolean sealInBackground() {
-        int length = view.position();
-        if ((bufferOffset > 0 && headBuffer == null)
-                || buffer == null
-                || length == 0
-                || file.length() > SmallFileCache.MAX_FILE_BYTES) {
-            return false;
-        }
-        memory.lock.lock();
-        try {
-            buffer.trimCapacity(length);
-            // After a refusal, the caller should learn of the next one.
-            if (session.refusal != null
-                    || appends.getFailure() != null
-                    || !file.isUsable()
-                    || !memory.cache.addFile(
-                            file, headBuffer == null ? Arrays.asList(buffer) : Arrays.asList(headBuffer, buffer))) {
-                return false;
-            }
-            submitBuffer(FrameHeader.SEAL);
-            connection.sendBatch();
-            return true;
-        } finally {
-            memory.lock.unlock();
-        }
-    }
-
     /** Sends the buffered bytes and waits until no append is pending. */
     private void flushBuffer(int flags) throws IOException {
         memory.lock.lock();
@@ -309,10 +259,6 @@ final class AppendPipeline extends BufferHolder {
         buffer = null;
         view = NO_BYTES;
         uncheckedIndex = 0;
-        if (headBuffer != null) {
-            headBuffer.release();
-            headBuffer = null;
-        }
         if (bytes != null && (length == 0 || !file.isUsable())) {
             bytes.release();
             bytes = null;

@@ -11,15 +11,15 @@ abstract class BufferHolder {
     static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
     final ReentrantLock streamLock = new ReentrantLock();
-    final SpillFile file;
-    final SpillSession session;
+    final NodeFile file;
+    final NodeSession session;
     final NodeConnection connection;
     final ClientMemory memory;
 
     /** The index in the memory's list of streams in use, or -1. */
     int holderIndex = -1;
 
-    BufferHolder(SpillFile file) {
+    BufferHolder(NodeFile file) {
         this.file = file;
         this.session = file.session;
         this.connection = session.connection;
@@ -28,6 +28,11 @@ abstract class BufferHolder {
 
     /** Returns the bytes that {@link #evictBuffers} would give up. Hold the memory's lock. */
     abstract int getHeldBytes();
+
+    /** Returns false if a wait for a buffer should end without one. */
+    boolean needsBuffer() {
+        return true;
+    }
 
     /** Gives up the buffers, now or when their requests complete. Hold the stream's lock and not the memory's. */
     abstract void evictBuffers();

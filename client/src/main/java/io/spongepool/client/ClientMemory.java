@@ -24,6 +24,7 @@ final class ClientMemory {
     /** Enough for the next session with small files to avoid page faults. */
     private static final int MAX_SPARE_SEGMENTS = 2;
 
+    private static final int RESERVE_BYTES_PER_SESSION = 128 << 10;
     private static final long IDLE_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A shared segment that has been empty for less is probably between two transfers. */
@@ -36,12 +37,16 @@ final class ClientMemory {
 
     final ReentrantLock lock = new ReentrantLock();
     final int limitBytes;
-    final SmallFileCache cache;
 
     /** The capacity of the buffers of unanswered appends, and of all buffers of reads. */
     int pendingAppendBytes;
 
     int readBytes;
+
+    /** The sessions that have a connection, and the sum of their {@link NodeSession#privateBytes}. */
+    int sessionCount;
+
+    int privateBytes;
 
     private final SegmentPool privatePool = new SegmentPool(this);
     private final List<Segment> segments = new ArrayList<>();
@@ -53,7 +58,6 @@ final class ClientMemory {
     ClientMemory(int limitMib) {
         limitBytes = limitMib << 20;
         maxPrivateSegmentCount = limitMib;
-        cache = new SmallFileCache(limitBytes / 8);
     }
 
     static synchronized ClientMemory getInstance() {
@@ -111,7 +115,7 @@ final class ClientMemory {
         }
     }
 
-    List<BufferHolder> listHolders(SpillSession session) {
+    List<BufferHolder> listHolders(NodeSession session) {
         List<BufferHolder> result = new ArrayList<>();
         for (BufferHolder holder : holders) {
             if (holder.session.equals(session)) {
@@ -125,19 +129,46 @@ final class ClientMemory {
     @Nullable
     TransferBuffer allocateBuffer(SharedSegmentPool pool, int bytes) {
         int pageCount = TransferBuffer.countPages(bytes);
-        TransferBuffer buffer = pool.allocateBuffer(pageCount);
+        TransferBuffer buffer = pool.allocateBuffer(pool.session, pageCount);
         if (buffer != null || pool.requestSegment()) {
             return buffer;
         }
-        buffer = privatePool.allocateBuffer(pageCount);
-        return buffer == null && addPrivateSegment() ? privatePool.allocateBuffer(pageCount) : buffer;
+        return allocatePrivateBuffer(pool.session, pageCount);
     }
 
-    /** Returns a buffer of at most {@code bytes}, rounded up to pages. May release the lock. */
+    /**
+     * The buffers of unanswered requests cannot be evicted. So that sessions whose node is stalled cannot take all of the
+     * memory, its last part goes only to sessions that have little of it.
+     */
+    private @Nullable TransferBuffer allocatePrivateBuffer(NodeSession session, int pageCount) {
+        int bytes = pageCount * Segment.PAGE_BYTES;
+        int guaranteedBytes = Math.max(Segment.PAGE_BYTES, getReserveBytes() / 2 / Math.max(1, sessionCount));
+        if (getFreePrivateBytes() - bytes < getReserveBytes() && session.privateBytes + bytes > guaranteedBytes) {
+            return null;
+        }
+        TransferBuffer buffer = privatePool.allocateBuffer(session, pageCount);
+        return buffer == null && addPrivateSegment() ? privatePool.allocateBuffer(session, pageCount) : buffer;
+    }
+
+    private int getReserveBytes() {
+        return Math.min(limitBytes / 8, sessionCount * RESERVE_BYTES_PER_SESSION);
+    }
+
+    private int getFreePrivateBytes() {
+        int sharedCount = segments.size() - privatePool.segments.size() + reservedSegmentCount;
+        int maxCount = Math.min(maxPrivateSegmentCount, limitBytes / ProtocolLimits.SEGMENT_BYTES - sharedCount);
+        return maxCount * ProtocolLimits.SEGMENT_BYTES - privateBytes;
+    }
+
+    /** Returns a buffer of at most {@code bytes}, rounded up to pages, or null if none is needed any more. May release the lock. */
+    @Nullable
     TransferBuffer awaitBuffer(BufferHolder requester, SharedSegmentPool pool, int bytes) throws IOException {
         boolean waited = false;
         while (true) {
             requester.file.checkUsable();
+            if (!requester.needsBuffer()) {
+                return null;
+            }
             TransferBuffer buffer = allocateBuffer(pool, bytes);
             if (buffer != null) {
                 return buffer;
@@ -146,12 +177,12 @@ final class ClientMemory {
                 requester.connection.awaitProgress();
                 continue;
             }
-            if (cache.evictFile() || evictOversizedHolder()) {
+            if (freeEmptySegment(false, MIN_SHARED_IDLE_NANOS) || evictOversizedHolder()) {
                 continue;
             }
             for (int pageCount = TransferBuffer.countPages(bytes) / 2; pageCount > 0; pageCount /= 2) {
-                buffer = pool.allocateBuffer(pageCount);
-                buffer = buffer != null ? buffer : privatePool.allocateBuffer(pageCount);
+                buffer = pool.allocateBuffer(pool.session, pageCount);
+                buffer = buffer != null ? buffer : allocatePrivateBuffer(pool.session, pageCount);
                 if (buffer != null) {
                     return buffer;
                 }
@@ -161,7 +192,7 @@ final class ClientMemory {
                 evictLockedHolder(requester);
                 continue;
             }
-            if (maxPrivateSegmentCount == 0 || isPrivateMemoryPinned()) {
+            if (maxPrivateSegmentCount == 0) {
                 maxPrivateSegmentCount++;
                 throw new IOException("Cannot allocate 1 MiB of direct memory; raise -XX:MaxDirectMemorySize");
             }
@@ -186,11 +217,14 @@ final class ClientMemory {
     boolean reserveSharedSegment() {
         int maxCount = limitBytes / ProtocolLimits.SEGMENT_BYTES;
         while (segments.size() - privatePool.segments.size() + reservedSegmentCount >= maxCount - maxCount / 4) {
-            if (!freeEmptySegment(false, MIN_SHARED_IDLE_NANOS) && !cache.evictFile()) {
+            if (!freeEmptySegment(false, MIN_SHARED_IDLE_NANOS)) {
                 return false;
             }
         }
-        if (!makeRoom(MIN_SHARED_IDLE_NANOS)) {
+        boolean takesReserve = getFreePrivateBytes() - ProtocolLimits.SEGMENT_BYTES < getReserveBytes()
+                && maxPrivateSegmentCount == maxCount
+                && !freeEmptySegment(false, MIN_SHARED_IDLE_NANOS);
+        if (takesReserve || !makeRoom(MIN_SHARED_IDLE_NANOS)) {
             return false;
         }
         reservedSegmentCount++;
@@ -212,7 +246,6 @@ final class ClientMemory {
 
     /** Returns memory that is not in use to the nodes and the operating system. */
     void freeIdleSegments() {
-        cache.evictIdleFiles();
         while (freeEmptySegment(false, IDLE_SEGMENT_NANOS)) {
             // Each call frees one.
         }
@@ -238,14 +271,6 @@ final class ClientMemory {
             maxPrivateSegmentCount = privatePool.segments.size();
             return false;
         }
-    }
-
-    /** Returns whether only refused small files use the full private pool, so that no wait would free a buffer. */
-    private boolean isPrivateMemoryPinned() {
-        return privatePool.segments.size() >= maxPrivateSegmentCount
-                && pendingAppendBytes == 0
-                && readBytes == 0
-                && holders.stream().allMatch(holder -> holder.getHeldBytes() == 0);
     }
 
     private boolean makeRoom(long sharedIdleNanos) {

@@ -22,7 +22,8 @@ final class DeferredCloser {
 
     /** Closes a session once its node is back, which would otherwise keep the files until this process ends. */
     static void closeLater(Path socket, ByteBuffer identity) {
-        ScheduledExecutorService executor = CLOSE_EXECUTORS.computeIfAbsent(socket, unused -> createExecutor());
+        ScheduledExecutorService executor =
+                CLOSE_EXECUTORS.computeIfAbsent(socket, unused -> createExecutor("spongepool-session-close"));
         repeatUntil(executor, () -> {
             try (AdminClient client = AdminClient.open(socket)) {
                 client.sendRequest(new Request(MessageType.ATTACH_SESSION, identity));
@@ -45,9 +46,10 @@ final class DeferredCloser {
                 TimeUnit.SECONDS);
     }
 
-    private static ScheduledExecutorService createExecutor() {
+    /** Returns an executor with one daemon thread, which ends when it is idle. */
+    static ScheduledExecutorService createExecutor(String threadName) {
         ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, task -> {
-            Thread thread = new Thread(task, "spongepool-session-close");
+            Thread thread = new Thread(task, threadName);
             thread.setDaemon(true);
             return thread;
         });

@@ -35,7 +35,7 @@ final class NodeConnection implements Runnable {
     private static final int MIN_DEFERRED_REPLIES = 2;
     private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** The session that the connection serves. Its methods run with the lock held. */
+    /** The session that the connection serves. Its methods run with the lock held, unless they say otherwise. */
     interface Listener {
         /** Discards the state of the lost transport. */
         void onDisconnect();
@@ -45,6 +45,9 @@ final class NodeConnection implements Runnable {
 
         /** Runs about once a second while the node is connected. */
         void onTick();
+
+        /** Runs once, without the lock, when the connection has ended and all its requests are complete. */
+        void onTerminated();
     }
 
     final ReentrantLock lock;
@@ -109,6 +112,11 @@ final class NodeConnection implements Runnable {
 
     long getBlockedNanos() {
         return blockedNanos;
+    }
+
+    /** Returns whether a node may have received requests. */
+    boolean hasSentRequests() {
+        return sentRequests;
     }
 
     /** Returns whether the connection has timed out on a node that may still read its requests. */
@@ -230,7 +238,11 @@ final class NodeConnection implements Runnable {
             }
             requests.resetWindows(false, requireNonNull(failure));
             progress.signalAll();
+            Listener lastListener = listener;
             lock.unlock();
+            if (lastListener != null) {
+                lastListener.onTerminated();
+            }
         }
     }
 
@@ -242,9 +254,7 @@ final class NodeConnection implements Runnable {
             // The node has no connection to spare now. The session is intact.
             transport.close();
         } else if (error != null
-                && (request == null
-                        || request.type == MessageType.ATTACH_SESSION
-                        || error.code == ErrorCode.UNKNOWN_SESSION)) {
+                && (request == null || request.attachesSession() || error.code == ErrorCode.UNKNOWN_SESSION)) {
             terminate(error);
         } else if (request != null) {
             // A node that accepts the session and then drops each replay must still reach the timeout.

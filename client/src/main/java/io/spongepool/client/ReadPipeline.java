@@ -21,7 +21,6 @@ final class ReadPipeline extends BufferHolder {
 
     private final CRC32 crc = new CRC32();
     private final long endOffset;
-    private final boolean alone;
 
     /** Consecutive ranges that start at block boundaries. This and the next fields are guarded by the memory's lock. */
     private final Deque<ReadRequest> reads = new ArrayDeque<>(4);
@@ -41,10 +40,9 @@ final class ReadPipeline extends BufferHolder {
     private ByteBuffer view = NO_BYTES;
     private long verifiedOffset = -1;
 
-    /** Hold the memory's lock. {@code alone} says that the task reads one file after another. */
-    ReadPipeline(SpillFile file, boolean alone) {
+    /** Hold the memory's lock. */
+    ReadPipeline(NodeFile file) {
         super(file);
-        this.alone = alone;
         endOffset = file.endOffset.get();
         if (endOffset > 0) {
             memory.addHolder(this);
@@ -67,8 +65,8 @@ final class ReadPipeline extends BufferHolder {
                 boolean repeated = (current.flags & FrameHeader.VERIFY) != 0;
                 evictBuffers();
                 if (repeated) {
-                    throw new DataUnavailableException(
-                            "Checksum mismatch in " + file + " at position " + BlockFormat.toPosition(blockOffset));
+                    throw new DataUnavailableException("Checksum mismatch in " + file + " at position "
+                            + (file.startPosition + BlockFormat.toPosition(blockOffset)));
                 }
                 mismatch = true;
             }
@@ -79,7 +77,7 @@ final class ReadPipeline extends BufferHolder {
 
     /** Requests the following ranges up to the stream's share, and returns false if memory has run out. */
     boolean submitReadAhead() {
-        if (!file.cachedContents.isEmpty() || !file.isUsable()) {
+        if (!file.isUsable()) {
             return true;
         }
         int targetBytes = computeTargetBytes();
@@ -89,7 +87,7 @@ final class ReadPipeline extends BufferHolder {
                 runEndOffset == 0 ? session.firstCallBytes : Math.min(lastCallBytes, MAX_READ_BYTES) & -PAGE_BYTES);
         // Each run that a merge has yet to open will need a page.
         long maxReadBytes = memory.limitBytes * 3L / 4
-                - Math.min(memory.limitBytes / 4, (long) session.unreadFiles.getCount() * PAGE_BYTES);
+                - Math.min(memory.limitBytes / 4, (long) session.unreadFileCount * PAGE_BYTES);
         for (long offset = getNextOffset(runEndOffset);
                 offset < endOffset && offset - runEndOffset < aheadBytes;
                 offset = getNextOffset(offset)) {
@@ -157,13 +155,6 @@ final class ReadPipeline extends BufferHolder {
     }
 
     private void submitFirstRead(long blockOffset, long callEndOffset, boolean verify) throws IOException {
-        if (!file.cachedContents.isEmpty() && (!verify || memory.cache.isPinned(file))) {
-            long offset = blockOffset & -ProtocolLimits.SEGMENT_BYTES;
-            TransferBuffer contents = file.cachedContents.get((int) (offset / ProtocolLimits.SEGMENT_BYTES));
-            addRead(offset, limitLength(offset, endOffset), contents.retain(), verify ? FrameHeader.VERIFY : 0)
-                    .complete = true;
-            return;
-        }
         if (blockOffset < runOffset || blockOffset > runEndOffset) {
             runStartOffset = blockOffset;
         }
@@ -175,7 +166,8 @@ final class ReadPipeline extends BufferHolder {
         long bytes = flags == 0
                 ? computeRangeBytes(targetBytes)
                 : Math.min(callEndOffset - blockOffset, Math.max(PAGE_BYTES, memory.getShareBytes(0)));
-        TransferBuffer buffer = memory.awaitBuffer(this, session.readPool, limitLength(blockOffset, bytes));
+        TransferBuffer buffer =
+                requireNonNull(memory.awaitBuffer(this, session.readPool, limitLength(blockOffset, bytes)));
         ReadRequest read = addRead(blockOffset, limitLength(blockOffset, buffer.getCapacity()), buffer, flags);
         read.speculative = false;
         session.submitTransfer(read);
@@ -183,7 +175,7 @@ final class ReadPipeline extends BufferHolder {
 
     /** Requests the rest of the call, and read-ahead for this and other streams if the access is sequential. */
     private void submitFollowingReads(ReadRequest first, long callEndOffset) {
-        if (runEndOffset < endOffset && file.cachedContents.isEmpty() && (first.flags & FrameHeader.VERIFY) == 0) {
+        if (runEndOffset < endOffset && (first.flags & FrameHeader.VERIFY) == 0) {
             int rangeBytes = computeRangeBytes(Math.max(computeTargetBytes(), memory.getShareBytes(0)));
             long limitOffset = Math.min(callEndOffset, runOffset + INITIAL_READ_AHEAD_BYTES);
             long offset = getNextOffset(0);
@@ -208,7 +200,7 @@ final class ReadPipeline extends BufferHolder {
                 : Math.min(
                         INITIAL_READ_AHEAD_BYTES,
                         Math.max(
-                                memory.getShareBytes(alone ? 0 : session.unreadFiles.getCount()),
+                                memory.getShareBytes(session.unreadFileCount),
                                 INITIAL_READ_AHEAD_BYTES / memory.getHolderCount() / memory.getHolderCount()));
         long earnedBytes = initialBytes + 2 * (runOffset - runStartOffset);
         return (int) Math.min(Math.min(MAX_READ_AHEAD_BYTES, memory.getShareBytes(0)), earnedBytes);

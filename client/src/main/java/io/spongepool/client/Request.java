@@ -52,8 +52,13 @@ class Request {
         return type != MessageType.CREATE_SEGMENT
                 && type != MessageType.CONFIRM_SEGMENT
                 && type != MessageType.RELEASE_SEGMENT
-                && type != MessageType.ATTACH_SESSION
+                && type != MessageType.UPDATE_GRANT
+                && !attachesSession()
                 && type != MessageType.PING;
+    }
+
+    final boolean attachesSession() {
+        return type == MessageType.OPEN_SESSION || type == MessageType.ATTACH_SESSION;
     }
 
     final FrameHeader createHeader() {

@@ -15,11 +15,11 @@ class SegmentPool {
         this.memory = memory;
     }
 
-    final @Nullable TransferBuffer allocateBuffer(int pageCount) {
+    final @Nullable TransferBuffer allocateBuffer(NodeSession session, int pageCount) {
         for (int index = 0; index < segments.size(); index++) {
             int startPage = segments.get(index).allocatePages(pageCount);
             if (startPage >= 0) {
-                return new TransferBuffer(segments.get(index), startPage, pageCount);
+                return new TransferBuffer(session, segments.get(index), startPage, pageCount);
             }
         }
         return null;

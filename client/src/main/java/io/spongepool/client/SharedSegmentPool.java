@@ -26,7 +26,7 @@ final class SharedSegmentPool extends SegmentPool {
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final SpillSession session;
+    final NodeSession session;
     private final NodeConnection connection;
     private final boolean forAppends;
     private final BitSet usedIndexes = new BitSet();
@@ -35,7 +35,7 @@ final class SharedSegmentPool extends SegmentPool {
     private boolean refused;
     private long refusalNanos;
 
-    SharedSegmentPool(SpillSession session, boolean forAppends) {
+    SharedSegmentPool(NodeSession session, boolean forAppends) {
         super(session.memory);
         this.session = session;
         this.connection = session.connection;

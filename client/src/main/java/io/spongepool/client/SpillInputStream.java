@@ -9,30 +9,36 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a sealed spill file, with buffering and read-ahead. Each block's checksum is verified before any of its bytes
- * is exposed. A read fills the requested range unless the file ends, and one that fails leaves the position unchanged.
+ * Reads a sealed spill file, with buffering and read-ahead. Every byte that a call returns has passed a
+ * checksum. A read fills the requested range unless the file ends, and one that fails leaves the position unchanged.
  * Use a stream from one thread at a time; any thread may close it.
  */
 public final class SpillInputStream extends InputStream implements ReadableByteChannel {
     private static final int TRANSFER_BYTES = 64 << 10;
 
     private final SpillFile file;
-    private final ReentrantLock lock;
-    private final ReadPipeline pipeline;
+    private final LocalReader localReader;
+    private final long localLength;
+    private final @Nullable NodeFile nodePart;
     private final long fileLength;
     private final byte[] singleByte = new byte[1];
     private long position;
+    private volatile @Nullable NodeInputStream nodeInput;
     private volatile boolean closed;
 
-    SpillInputStream(ReadPipeline pipeline) {
-        this.file = pipeline.file;
-        this.lock = pipeline.streamLock;
-        this.pipeline = pipeline;
-        this.fileLength = file.length();
+    SpillInputStream(SpillFile file, @Nullable NodeFile nodePart) throws IOException {
+        this.file = file;
+        this.nodePart = nodePart;
+        localReader = new LocalReader(file);
+        localLength = file.localPart.getLength();
+        fileLength = file.length();
+        if (nodePart != null && localLength == 0) {
+            // A merge that opens all its runs first has them read ahead together.
+            nodeInput = nodePart.openInputStream();
+        }
     }
 
     @Override
@@ -52,7 +58,9 @@ public final class SpillInputStream extends InputStream implements ReadableByteC
         if (target.isReadOnly()) {
             throw new IllegalArgumentException("target is a read-only buffer");
         }
-        int count = readBytes(null, target.duplicate(), 0, target.remaining());
+        int count = target.hasArray()
+                ? readBytes(target.array(), null, target.arrayOffset() + target.position(), target.remaining())
+                : readBytes(null, target.duplicate(), 0, target.remaining());
         target.position(target.position() + Math.max(0, count));
         return count;
     }
@@ -68,16 +76,11 @@ public final class SpillInputStream extends InputStream implements ReadableByteC
      * @throws EOFException if {@code newPosition} is negative or greater than the file's length
      */
     public void seek(long newPosition) throws IOException {
-        lock.lock();
-        try {
-            checkOpen();
-            if (newPosition < 0 || newPosition > fileLength) {
-                throw new EOFException("Position " + newPosition + " is outside " + file + " of length " + fileLength);
-            }
-            position = newPosition;
-        } finally {
-            lock.unlock();
+        checkOpen();
+        if (newPosition < 0 || newPosition > fileLength) {
+            throw new EOFException("Position " + newPosition + " is outside " + file + " of length " + fileLength);
         }
+        position = newPosition;
     }
 
     /** Returns the position of the next read. */
@@ -112,39 +115,56 @@ public final class SpillInputStream extends InputStream implements ReadableByteC
     @Override
     public void close() throws IOException {
         closed = true;
-        pipeline.releaseResources();
+        localReader.releaseBuffer();
+        NodeInputStream input = nodeInput;
+        if (input != null) {
+            input.close();
+        }
     }
 
     /** Reads into {@code array} at {@code index} or, if that is null, into {@code buffer}. */
     private int readBytes(byte @Nullable [] array, @Nullable ByteBuffer buffer, int index, int length)
             throws IOException {
-        lock.lock();
+        checkOpen();
+        int totalBytes = (int) Math.min(length, fileLength - position);
+        int localBytes = (int) Math.max(0, Math.min(totalBytes, localLength - position));
+        if (localBytes > 0 && array != null) {
+            localReader.readBytes(position, array, index, localBytes);
+        } else if (localBytes > 0) {
+            copyLocalBytes(requireNonNull(buffer), localBytes);
+        }
+        if (localBytes < totalBytes) {
+            readNodeBytes(position + localBytes, array, buffer, index + localBytes, totalBytes - localBytes);
+        }
+        position += totalBytes;
+        file.session.readBytes.addAndGet(totalBytes);
+        return totalBytes == 0 && length > 0 ? -1 : totalBytes;
+    }
+
+    private void copyLocalBytes(ByteBuffer target, int length) throws IOException {
+        byte[] bytes = new byte[Math.min(length, LocalWriter.MIN_UNBUFFERED_BYTES)];
+        for (int index = 0; index < length; index += bytes.length) {
+            int count = Math.min(bytes.length, length - index);
+            localReader.readBytes(position + index, bytes, 0, count);
+            target.put(bytes, 0, count);
+        }
+    }
+
+    private void readNodeBytes(
+            long filePosition, byte @Nullable [] array, @Nullable ByteBuffer buffer, int index, int length)
+            throws IOException {
+        NodeInputStream input = nodeInput;
+        if (input == null) {
+            input = requireNonNull(nodePart).openInputStream();
+            nodeInput = input;
+        }
         try {
-            checkOpen();
-            int totalBytes = (int) Math.min(length, fileLength - position);
-            for (int copiedBytes = 0; copiedBytes < totalBytes; ) {
-                ByteBuffer block = pipeline.awaitBlock(position + copiedBytes, totalBytes - copiedBytes);
-                int count = Math.min(totalBytes - copiedBytes, block.remaining());
-                if (array == null) {
-                    int limit = block.limit();
-                    block.limit(block.position() + count);
-                    requireNonNull(buffer).put(block);
-                    block.limit(limit);
-                } else if (count == 1) {
-                    array[index + copiedBytes] = block.get();
-                } else {
-                    block.get(array, index + copiedBytes, count);
-                }
-                copiedBytes += count;
-            }
-            position += totalBytes;
-            file.session.readBytes.addAndGet(totalBytes);
-            if (position == fileLength) {
-                pipeline.releaseResources();
-            }
-            return totalBytes == 0 && length > 0 ? -1 : totalBytes;
+            input.readBytes(filePosition - localLength, array, buffer, index, length);
         } finally {
-            lock.unlock();
+            if (closed) {
+                // Another thread has closed the stream during this call.
+                input.close();
+            }
         }
     }
 

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,45 +17,84 @@ import org.jspecify.annotations.Nullable;
  * SpillFile#openAcknowledgedInputStream}.
  */
 public final class SpillOutputStream extends OutputStream implements WritableByteChannel {
-    private final AppendPipeline pipeline;
-    private final ReentrantLock lock;
+    private static final int COPY_BYTES = 32 << 10;
+
+    private final SpillFile file;
+    private final @Nullable OutputStream overflow;
     private final byte[] singleByte = new byte[1];
+
+    /** Null once the file has left the task's own storage. It continues on the node, or else in the overflow stream. */
+    private @Nullable LocalWriter localWriter;
+
+    private @Nullable NodeOutputStream nodeOutput;
+
+    /** What the first failed call has thrown, unless {@link #nodeOutput} keeps that. */
+    private @Nullable Throwable failure;
+
     private volatile boolean open = true;
 
-    SpillOutputStream(AppendPipeline pipeline) {
-        this.pipeline = pipeline;
-        this.lock = pipeline.streamLock;
+    SpillOutputStream(SpillFile file, @Nullable OutputStream overflow) throws IOException {
+        this.file = file;
+        this.overflow = overflow;
+        NodeSession node = file.session.findNode();
+        if (node != null && node.isRegistered() && node.grants.isWithoutGrant()) {
+            nodeOutput = file.createNodePart(node).openOutputStream(overflow);
+        } else {
+            localWriter = new LocalWriter(file, overflow != null);
+        }
     }
 
     @Override
     public void write(int value) throws IOException {
         singleByte[0] = (byte) value;
-        writeBytes(singleByte, null, 0, 1);
+        write(singleByte, 0, 1);
     }
 
     @Override
     public void write(byte[] source, int offset, int length) throws IOException {
         Buffers.checkRange(source, offset, length);
-        writeBytes(source, null, offset, length);
+        checkWritable();
+        try {
+            int count = localWriter == null ? 0 : localWriter.writeBytes(source, offset, length);
+            if (count < length) {
+                leaveLocalStore();
+                writeRemainder(source, offset + count, length - count);
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            recordFailure(e);
+            throw e;
+        }
     }
 
     /** Appends all remaining bytes of {@code source} and returns their count. */
     @Override
     public int write(ByteBuffer source) throws IOException {
+        checkWritable();
         int length = source.remaining();
-        writeBytes(null, source.duplicate(), source.position(), length);
+        if (source.hasArray()) {
+            write(source.array(), source.arrayOffset() + source.position(), length);
+        } else {
+            ByteBuffer view = source.duplicate();
+            byte[] bytes = new byte[nodeOutput == null ? Math.min(length, COPY_BYTES) : 0];
+            while (view.hasRemaining() && nodeOutput == null) {
+                int count = Math.min(bytes.length, view.remaining());
+                view.get(bytes, 0, count);
+                write(bytes, 0, count);
+            }
+            if (nodeOutput != null) {
+                nodeOutput.writeBytes(null, view, view.position(), view.remaining());
+            }
+        }
         source.position(source.position() + length);
         return length;
     }
 
-    /** Blocks until the node has acknowledged all bytes written so far. {@link #flush} does nothing. */
+    /** Blocks until all bytes written so far are acknowledged. {@link #flush} does nothing. */
     public void sync() throws IOException {
-        lock.lock();
-        try {
-            checkOpen();
-            pipeline.awaitAcknowledgment();
-        } finally {
-            lock.unlock();
+        checkWritable();
+        flushLocalBytes(false);
+        if (nodeOutput != null) {
+            nodeOutput.awaitAcknowledgment();
         }
     }
 
@@ -65,72 +103,96 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
         return open;
     }
 
-    /**
-     * Seals the file. Blocks until the node has acknowledged all bytes, unless the client keeps those of a small file
-     * until then. Throws if any write has failed. Later calls do nothing.
-     */
+    /** Blocks until all bytes are acknowledged, and seals the file. Throws if any write has failed. Later calls do nothing. */
     @Override
     public void close() throws IOException {
-        lock.lock();
-        try {
-            if (open) {
-                open = false;
-                pipeline.sealFile();
-            }
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    /** Appends a range of {@code array} or, if that is null, of {@code buffer}. */
-    private void writeBytes(byte @Nullable [] array, @Nullable ByteBuffer buffer, int startIndex, int length)
-            throws IOException {
-        lock.lock();
-        try {
-            checkOpen();
-            pipeline.checkWritable();
-            for (int index = startIndex, endIndex = startIndex + length; index < endIndex; ) {
-                ByteBuffer target = pipeline.awaitSpace(endIndex - index);
-                if (target == null) {
-                    writeOverflow(array, buffer, index, endIndex);
-                    return;
-                }
-                int count = Math.min(endIndex - index, target.remaining());
-                if (array == null) {
-                    requireNonNull(buffer).limit(index + count);
-                    target.put(buffer);
-                } else {
-                    pipeline.putBytes(array, index, count);
-                }
-                pipeline.commitBytes();
-                index += count;
-            }
-        } catch (IOException | RuntimeException | Error e) {
-            pipeline.recordFailure(e);
-            throw e;
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    private void writeOverflow(byte @Nullable [] array, @Nullable ByteBuffer buffer, int index, int endIndex)
-            throws IOException {
-        if (array != null) {
-            pipeline.getOverflow().write(array, index, endIndex - index);
+        if (!open) {
             return;
         }
-        requireNonNull(buffer).limit(endIndex);
-        byte[] bytes = new byte[Math.min(buffer.remaining(), 64 << 10)];
-        while (buffer.hasRemaining()) {
-            int count = Math.min(bytes.length, buffer.remaining());
-            buffer.get(bytes, 0, count);
-            pipeline.getOverflow().write(bytes, 0, count);
+        open = false;
+        boolean whole = false;
+        try {
+            checkFailure();
+            flushLocalBytes(true);
+            if (nodeOutput != null) {
+                nodeOutput.sealFile();
+            }
+            whole = true;
+        } catch (IOException e) {
+            if (!file.isDeleted()) {
+                throw e;
+            }
+        } finally {
+            if (localWriter != null) {
+                localWriter.releaseBuffer();
+                localWriter = null;
+            }
+            file.finishWriting(whole);
         }
     }
 
-    private void checkOpen() throws IOException {
+    private void flushLocalBytes(boolean last) throws IOException {
+        try {
+            if (localWriter != null && !localWriter.flushBuffer(last)) {
+                leaveLocalStore();
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            recordFailure(e);
+            throw e;
+        }
+    }
+
+    /** Passes on the buffered bytes that the task could not store itself. Idempotent. */
+    private void leaveLocalStore() throws IOException {
+        if (localWriter == null) {
+            return;
+        }
+        ByteBuffer unwrittenBytes = localWriter.releaseBuffer();
+        localWriter = null;
+        NodeSession node = file.session.startNode();
+        if (node.awaitRegistration(overflow != null)) {
+            nodeOutput = file.createNodePart(node).openOutputStream(overflow);
+        }
+        if (unwrittenBytes.hasRemaining()) {
+            writeRemainder(
+                    unwrittenBytes.array(),
+                    unwrittenBytes.arrayOffset() + unwrittenBytes.position(),
+                    unwrittenBytes.remaining());
+        }
+    }
+
+    private void writeRemainder(byte[] source, int offset, int length) throws IOException {
+        if (nodeOutput != null) {
+            nodeOutput.writeBytes(source, null, offset, length);
+        } else {
+            requireNonNull(overflow).write(source, offset, length);
+        }
+    }
+
+    private void recordFailure(Throwable cause) {
+        if (nodeOutput == null) {
+            failure = cause;
+        }
+    }
+
+    private void checkWritable() throws IOException {
         if (!open) {
-            throw new ClosedStreamException("The output stream of " + pipeline.file + " is closed");
+            throw new ClosedStreamException("The output stream of " + file + " is closed");
+        }
+        checkFailure();
+    }
+
+    private void checkFailure() throws IOException {
+        if (nodeOutput != null) {
+            return;
+        }
+        file.checkUsable();
+        if (failure != null) {
+            NodeSession node = file.session.findNode();
+            if (overflow == null && node != null) {
+                node.connection.checkUsable();
+            }
+            throw new IOException("An earlier write to " + file + " failed: " + failure, failure);
         }
     }
 }

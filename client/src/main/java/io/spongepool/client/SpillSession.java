@@ -1,74 +1,65 @@
 package io.spongepool.client;
 
-import io.spongepool.protocol.ErrorCode;
-import io.spongepool.protocol.MessageType;
-import io.spongepool.protocol.ProtocolLimits;
-import io.spongepool.protocol.SessionId;
-import io.spongepool.protocol.SessionReply;
-import io.spongepool.protocol.SessionRequest;
+import io.spongepool.protocol.InitialGrant;
+import io.spongepool.protocol.PipeLayout;
 import io.spongepool.protocol.TierBytes;
+import io.spongepool.protocol.WireText;
 import java.io.Closeable;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.nio.file.Paths;
-import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The spill files of one task attempt. They exist until they are deleted, the session is closed or the process ends.
  *
  * <p>Thread-safe. As with {@code java.io} files, an interrupt neither aborts a call nor harms the session, and the
- * interrupt status is preserved. If the node restarts, calls wait for it for up to 60 seconds.
+ * interrupt status is preserved. If the node restarts, calls that need it wait for up to 60 seconds.
  */
 public final class SpillSession implements Closeable {
     private static final String DEFAULT_SOCKET = "/run/spongepool/node.sock";
-    private static final int REATTACH_TIMEOUT_MILLIS = 60_000;
-    private static final int MIN_APPEND_WINDOW_BYTES = 2 << 20;
 
-    /** The fields that change are guarded by {@link #lock}, which all sessions of {@link #memory} share. */
-    final ClientMemory memory;
+    /** A session that ends earlier costs no connection, and a new JVM loads the connection's classes after it. */
+    private static final long REGISTRATION_DELAY_NANOS = 50_000_000;
 
-    final ReentrantLock lock;
-    final NodeConnection connection;
-    final BlockFormat blockFormat;
-    final SharedSegmentPool appendPool;
-    final SharedSegmentPool readPool;
-    final ReadAheadQueue readAhead = new ReadAheadQueue();
-    final UnreadFiles unreadFiles = new UnreadFiles(this);
+    /** From this size, even such a session enters the node's metrics. */
+    private static final long MIN_REPORTED_BYTES = 1 << 20;
+
+    /** The smallest capacity of a pipe. */
+    private static final int PIPE_BYTES = 4096;
+
+    final Path socket;
+    final String taskName;
+
+    /** The session's id, its token and the secret in the names of its segment files, with 16 bytes each. */
+    final ByteBuffer randomBytes;
+
+    final LocalStore store;
     final AtomicLong readBytes = new AtomicLong();
-    long acknowledgedBytes;
-    long transferredBytes;
-    int pendingAppendBytes;
+    volatile long expectedBytes;
 
-    /** The length of the last call that read a file's first bytes. */
-    int firstCallBytes;
+    private final @Nullable ClientMemory memory;
+    private final AtomicLong nextFileId = new AtomicLong(1);
+    private final Thread registrar = new Registrar();
+    private volatile @Nullable NodeSession node;
+    private volatile boolean closed;
 
-    /** The node's refusal of the last append, if any, and the time up to which it is taken to hold for the next. */
-    @Nullable
-    RequestFailure refusal;
-
-    long refusalExpiryNanos;
-
-    private final ByteBuffer identity;
-    private TierBytes storedBytes = TierBytes.ZERO;
-    private @Nullable AppendPipeline lastWriter;
-    private long lastWriterBytes;
-    private long nextFileId = 1;
-    private boolean closed;
-
-    private SpillSession(Path socket, SessionRequest request, ClientMemory memory) {
+    private SpillSession(Path socket, String taskName, @Nullable ClientMemory memory) throws IOException {
+        this.socket = socket;
+        this.taskName = taskName;
         this.memory = memory;
-        lock = memory.lock;
-        identity = request.encode();
-        blockFormat = new BlockFormat(request.id());
-        connection = new NodeConnection(socket, lock);
-        appendPool = new SharedSegmentPool(this, true);
-        readPool = new SharedSegmentPool(this, false);
+        randomBytes = RandomBytes.readBytes(6 * Long.BYTES);
+        String namePrefix = InitialGrant.formatSegmentPrefix(randomBytes.getLong(0), randomBytes.getLong(8))
+                + Long.toHexString(randomBytes.getLong(32))
+                + Long.toHexString(randomBytes.getLong(40));
+        store = new LocalStore(socket, namePrefix);
     }
 
     /** Returns the path in {@code SPONGEPOOL_SOCKET}, or {@code /run/spongepool/node.sock} if that is unset or blank. */
@@ -83,48 +74,72 @@ public final class SpillSession implements Closeable {
     }
 
     /**
-     * Opens a session on the node at {@code socket}.
+     * Opens a session on the node at {@code socket}. It waits for the node only if that grants no bytes in advance.
      *
      * @param taskName the name that operators see, of at most 1,024 bytes; it need not be unique
-     * @throws NodeUnavailableException at once if no node listens, or after 5 seconds if it does not answer
+     * @throws NodeUnavailableException at once if no node listens, or after a wait of 5 seconds
      */
     public static SpillSession open(Path socket, String taskName) throws IOException {
-        return open(socket, taskName, ClientMemory.getInstance());
+        // An invalid limit must fail this call and not a later one.
+        return open(
+                socket,
+                taskName,
+                System.getProperty(ClientMemory.LIMIT_PROPERTY) == null ? null : ClientMemory.getInstance());
     }
 
-    static SpillSession open(Path socket, String taskName, ClientMemory memory) throws IOException {
-        ByteBuffer random = RandomBytes.readBytes(4 * Long.BYTES);
-        SessionId id = new SessionId(random.getLong(), random.getLong());
-        String containerId = Objects.toString(System.getenv("CONTAINER_ID"), "");
-        SpillSession session = new SpillSession(
-                socket, new SessionRequest(id, random.getLong(), random.getLong(), taskName, containerId), memory);
-        session.registerWithNode();
+    /** A null {@code memory} selects that of the JVM. */
+    static SpillSession open(Path socket, String taskName, @Nullable ClientMemory memory) throws IOException {
+        WireText.encodeName("taskName", taskName);
+        SpillSession session = new SpillSession(socket, taskName, memory);
+        if (session.store.getLimitBytes() > 0 && isNodeListening(socket)) {
+            session.registrar.start();
+        } else {
+            NodeSession node = session.createNodeSession();
+            session.node = node;
+            node.registerAndWait();
+        }
         return session;
     }
 
     /** Creates an empty file, without a request to the node. */
     public SpillFile createFile() throws IOException {
-        lock.lock();
-        try {
-            connection.checkUsable();
-            return new SpillFile(this, nextFileId++);
-        } finally {
-            lock.unlock();
-        }
+        checkUsable();
+        return new SpillFile(this, nextFileId.getAndIncrement());
     }
 
     /**
-     * Returns the session's totals, at the cost of one round trip. After {@link #close}, or while the node is down,
-     * the division among tiers is the last one that the node reported.
+     * Tells the node how many bytes the task expects to spill in all, which may improve their placement. Optional; it
+     * may be called at any time and repeatedly, and does not wait. 0 means unknown.
+     */
+    public void setExpectedBytes(long bytes) {
+        if (bytes < 0) {
+            throw new IllegalArgumentException("bytes must not be negative: " + bytes);
+        }
+        expectedBytes = bytes;
+        reportUsage();
+    }
+
+    /** Returns whether the node has opened the session. Until then, bytes that need the node may reach an overflow stream. */
+    public boolean isRegistered() {
+        NodeSession current = node;
+        return current != null && current.isRegistered();
+    }
+
+    /**
+     * Returns the session's totals, at the cost of one round trip if the node has any of its bytes. After {@link
+     * #close}, or while the node is down, the division among tiers is the last one that the node reported.
      */
     public SpillStatistics getStatistics() {
-        lock.lock();
-        try {
-            fetchStoredBytes(MessageType.GET_STATISTICS, Long.MAX_VALUE);
-            return new SpillStatistics(computeWrittenBytes(), readBytes.get(), connection.getBlockedNanos());
-        } finally {
-            lock.unlock();
-        }
+        NodeSession current = node;
+        TierBytes bytes = current == null ? TierBytes.ZERO : current.fetchWrittenBytes();
+        return new SpillStatistics(
+                new TierBytes(
+                        bytes.localMemory() + store.getWrittenBytes(),
+                        bytes.remoteMemory(),
+                        bytes.localDisk(),
+                        bytes.remoteDisk()),
+                readBytes.get(),
+                current == null ? 0 : current.getBlockedNanos());
     }
 
     /**
@@ -133,141 +148,131 @@ public final class SpillSession implements Closeable {
      */
     @Override
     public void close() throws IOException {
-        List<BufferHolder> streams;
-        lock.lock();
-        try {
+        NodeSession current;
+        synchronized (this) {
             if (closed) {
                 return;
             }
             closed = true;
-            boolean confirmed = fetchStoredBytes(
-                    MessageType.CLOSE_SESSION, TimeUnit.MILLISECONDS.toNanos(NodeConnection.OPEN_TIMEOUT_MILLIS));
-            connection.terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, "The spill session is closed"));
-            memory.cache.removeFiles(this);
-            streams = memory.listHolders(this);
-            if (!confirmed) {
-                DeferredCloser.closeLater(connection.socket, identity);
+            current = node;
+        }
+        store.close();
+        LockSupport.unpark(registrar);
+        if (current != null) {
+            current.close();
+        }
+    }
+
+    /** A failed registration does not concern the bytes in the task's own files. */
+    void checkUsable() throws IOException {
+        if (closed) {
+            throw new IOException(NodeSession.CLOSED_MESSAGE);
+        }
+        NodeSession current = node;
+        if (current != null && current.isRegistered()) {
+            current.connection.checkUsable();
+        }
+    }
+
+    /** Returns the connection to the node, if it has been started. */
+    @Nullable
+    NodeSession findNode() {
+        return node;
+    }
+
+    /** Returns the connection to the node, and starts it if necessary. */
+    NodeSession startNode() throws IOException {
+        NodeSession current = node;
+        if (current != null) {
+            return current;
+        }
+        // Loads classes, for which close() must not wait.
+        NodeSession created = createNodeSession();
+        synchronized (this) {
+            checkUsable();
+            current = node;
+            if (current != null) {
+                return current;
             }
-        } finally {
-            lock.unlock();
+            node = created;
         }
-        for (BufferHolder stream : streams) {
-            stream.releaseResources();
-        }
-        connection.awaitTermination();
-        lock.lock();
-        try {
-            memory.freeSpareSegments(0);
-        } finally {
-            lock.unlock();
-        }
+        created.registerInBackground();
+        return created;
     }
 
-    /** Queues an append or a read. */
-    void submitTransfer(Request request) {
-        transferredBytes += request.length;
-        connection.submitRequest(request);
-    }
-
-    /** Returns whether a writer must wait for replies before it takes another buffer. */
-    boolean isAppendWindowFull() {
-        // A deep window covers thread wake-ups, but a short spill does not repay the page faults of its memory.
-        long windowBytes = Math.max(MIN_APPEND_WINDOW_BYTES, transferredBytes / 8);
-        int sharedBytes = appendPool.getLimitedBytes();
-        if (sharedBytes >= MIN_APPEND_WINDOW_BYTES) {
-            // Waiting for shared memory is faster than using the stream.
-            windowBytes = Math.min(windowBytes, sharedBytes - ProtocolLimits.SEGMENT_BYTES / 2);
-        }
-        return pendingAppendBytes >= Math.min(windowBytes, ProtocolLimits.WINDOW_BYTES)
-                || (pendingAppendBytes > 0 && memory.pendingAppendBytes >= memory.limitBytes / 4);
-    }
-
-    /**
-     * Returns the share of {@code writer}, which has just filled {@code filledBytes}, for its next buffer. It grows
-     * while the session's other writers are idle.
-     */
-    int getWriterShareBytes(AppendPipeline writer, int filledBytes) {
-        lastWriterBytes = writer.equals(lastWriter) ? lastWriterBytes + filledBytes : 0;
-        lastWriter = writer;
-        return (int)
-                Math.max(memory.getShareBytes(0), Math.min(ProtocolLimits.MAX_TRANSFER_BYTES, lastWriterBytes / 4));
-    }
-
-    private void registerWithNode() throws IOException {
-        lock.lock();
-        try {
-            connection.start();
-            connection.awaitReply(new Request(MessageType.OPEN_SESSION, identity));
-            connection.checkUsable();
-            connection.setTimeoutMillis(REATTACH_TIMEOUT_MILLIS);
-            connection.enableReattachment(new ConnectionListener());
-        } catch (IOException e) {
-            connection.terminate(new RequestFailure(null, e.toString()));
-            if (connection.hasAbandonedRequests()) {
-                // A frozen node opens the session when it resumes.
-                DeferredCloser.closeLater(connection.socket, identity);
+    /** Has the grant raised before the task reaches it. Call it after the store has grown. */
+    void extendGrantEarly() {
+        if (store.isGrantRunningOut()) {
+            NodeSession current = node;
+            if (current == null) {
+                LockSupport.unpark(registrar);
+            } else {
+                current.grants.requestGrant();
             }
-            throw e;
-        } finally {
-            lock.unlock();
         }
     }
 
-    /** Sends a request of {@code type}, and returns whether it succeeded. Does not wait for a node that is down. */
-    private boolean fetchStoredBytes(MessageType type, long timeoutNanos) {
-        try {
-            Request request = new Request(type);
-            connection.submitRequest(request);
-            long startNanos = System.nanoTime();
-            // The first loss may be that of an earlier process, so one reconnection is tried.
-            int maxLossCount = connection.getLossCount() + 1;
-            while (!request.complete
-                    && connection.getLossCount() <= maxLossCount
-                    && System.nanoTime() - startNanos < timeoutNanos) {
-                connection.awaitProgress();
+    /** Tells the node of a change, if the session is connected. */
+    void reportUsage() {
+        NodeSession current = node;
+        if (current != null) {
+            current.grants.reportUsage();
+        }
+    }
+
+    private NodeSession createNodeSession() {
+        return new NodeSession(this, memory == null ? ClientMemory.getInstance() : memory);
+    }
+
+    /** Returns whether a process has the node's listen pipe open. Unlike a handshake, it cannot wait for that process. */
+    private static boolean isNodeListening(Path socket) {
+        File pipe = new File(PipeLayout.getDirectory(socket).toFile(), PipeLayout.LISTEN_PIPE);
+        if (!pipe.exists()) {
+            return false;
+        }
+        // Opening one end blocks until the other is open.
+        try (RandomAccessFile bothEnds = new RandomAccessFile(pipe, "rw");
+                FileOutputStream writeEnd = new FileOutputStream(pipe)) {
+            // The pipe of a hung node fills up, and a write would then block.
+            if (new FileInputStream(bothEnds.getFD()).available() < PIPE_BYTES / 2) {
+                closeReadEnd(bothEnds);
+                writeEnd.write(0);
             }
-            if (!request.complete || request.failure != null) {
-                return false;
-            }
-            storedBytes = SessionReply.decode(request.replyBody).writtenBytes();
             return true;
         } catch (IOException e) {
-            return false; // Calls that transfer data report the failure.
+            return false;
         }
     }
 
-    /** Scales the node's counts, which include checksums, so that they add up to the acknowledged payload. */
-    private TierBytes computeWrittenBytes() {
-        double scale = Math.min(1, (double) acknowledgedBytes / Math.max(1, storedBytes.getTotal()));
-        long[] bytes = {
-            storedBytes.localMemory(), storedBytes.remoteMemory(), storedBytes.localDisk(), storedBytes.remoteDisk()
-        };
-        long remainder = acknowledgedBytes;
-        int largestIndex = 0;
-        for (int index = 0; index < bytes.length; index++) {
-            bytes[index] = (long) (scale * (double) bytes[index]);
-            remainder -= bytes[index];
-            largestIndex = bytes[index] > bytes[largestIndex] ? index : largestIndex;
-        }
-        bytes[largestIndex] += remainder;
-        return new TierBytes(bytes[0], bytes[1], bytes[2], bytes[3]);
+    private static void closeReadEnd(Closeable readEnd) throws IOException {
+        readEnd.close();
     }
 
-    private final class ConnectionListener implements NodeConnection.Listener {
-        @Override
-        public void onDisconnect() {
-            appendPool.retireSegments();
-            readPool.retireSegments();
+    /** Registers the session with its node, off the task's threads. */
+    private final class Registrar extends Thread {
+        Registrar() {
+            super("spongepool-register");
+            setDaemon(true);
         }
 
         @Override
-        public Request createAttachRequest() {
-            return new Request(MessageType.ATTACH_SESSION, identity);
+        public void run() {
+            LockSupport.parkNanos(REGISTRATION_DELAY_NANOS);
+            if (!closed && tryStartNode()) {
+                return;
+            }
+            if (node == null && store.getWrittenBytes() >= MIN_REPORTED_BYTES) {
+                createNodeSession().reportClosedSession();
+            }
         }
 
-        @Override
-        public void onTick() {
-            memory.freeIdleSegments();
+        private boolean tryStartNode() {
+            try {
+                startNode();
+                return true;
+            } catch (IOException e) {
+                return false; // The session is closed.
+            }
         }
     }
 }

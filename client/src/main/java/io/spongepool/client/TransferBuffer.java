@@ -5,19 +5,21 @@ import io.spongepool.protocol.ProtocolLimits;
 import java.nio.ByteBuffer;
 
 /**
- * Consecutive pages of a {@link Segment}, which stays mapped while they have a reference. The counts are guarded by the
- * memory's lock; the holder of a reference may access the bytes without it.
+ * Consecutive pages of a {@link Segment}, which stays mapped until they are released. Guarded by the
+ * memory's lock; the owner may access the bytes without it.
  */
 final class TransferBuffer {
     final Segment segment;
+    private final NodeSession session;
     private final int startPage;
     private int pageCount;
-    private int referenceCount = 1;
 
-    TransferBuffer(Segment segment, int startPage, int pageCount) {
+    TransferBuffer(NodeSession session, Segment segment, int startPage, int pageCount) {
         this.segment = segment;
         this.startPage = startPage;
         this.pageCount = pageCount;
+        this.session = session;
+        chargePages(pageCount);
     }
 
     static int countPages(long bytes) {
@@ -37,26 +39,27 @@ final class TransferBuffer {
         return Buffers.sliceRange(segment.bytes, startPage * Segment.PAGE_BYTES, length);
     }
 
-    /** Releases the pages after the first {@code length} bytes, which must be positive. */
+    /** Releases the pages after the first {@code length} bytes. */
     void trimCapacity(int length) {
         int keptCount = countPages(length);
         if (keptCount < pageCount) {
             segment.releasePages(startPage + keptCount, pageCount - keptCount);
+            chargePages(keptCount - pageCount);
             pageCount = keptCount;
         }
     }
 
-    TransferBuffer retain() {
-        referenceCount++;
-        return this;
-    }
-
     void release() {
-        if (referenceCount == 0) {
+        if (pageCount == 0) {
             throw new IllegalStateException("The buffer at page " + startPage + " was already released");
         }
-        if (--referenceCount == 0) {
-            segment.releasePages(startPage, pageCount);
+        trimCapacity(0);
+    }
+
+    private void chargePages(int count) {
+        if (segment.sharedIndex < 0) {
+            session.privateBytes += count * Segment.PAGE_BYTES;
+            session.memory.privateBytes += count * Segment.PAGE_BYTES;
         }
     }
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class UnacknowledgedAppends {
     private static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final SpillFile file;
-    private final SpillSession session;
+    private final NodeFile file;
+    private final NodeSession session;
     private final ClientMemory memory;
     private final boolean keepsRefusedBytes;
 
@@ -30,7 +30,7 @@ final class UnacknowledgedAppends {
     private volatile long acknowledgedOffset;
     private int pendingCount;
 
-    UnacknowledgedAppends(SpillFile file, boolean keepsRefusedBytes) {
+    UnacknowledgedAppends(NodeFile file, boolean keepsRefusedBytes) {
         this.file = file;
         this.session = file.session;
         this.memory = session.memory;
@@ -81,10 +81,6 @@ final class UnacknowledgedAppends {
             RequestQueue.completeRequest(request, firstFailure);
         } else {
             file.submitted = true;
-            if (!file.cachedContents.isEmpty()) {
-                // The file is complete, whatever the reply.
-                recordAcknowledgment(request);
-            }
             session.submitTransfer(request);
         }
     }
@@ -170,7 +166,7 @@ final class UnacknowledgedAppends {
         /** The replay of a first append would create a deleted file again. */
         @Override
         boolean isReplayable() {
-            return file.state != SpillFile.State.DELETED;
+            return !file.deleted;
         }
 
         @Override
@@ -179,15 +175,12 @@ final class UnacknowledgedAppends {
             if (failure == null) {
                 session.refusal = length == 0 ? session.refusal : null;
                 recordAcknowledgment(this);
-                if ((flags & FrameHeader.SEAL) != 0) {
-                    memory.cache.unpinFile(file);
-                }
             } else if (firstFailure == null) {
                 if (failure.code == ErrorCode.NO_SPACE) {
                     session.refusal = failure;
                     session.refusalExpiryNanos = System.nanoTime() + REFUSAL_NANOS;
                 }
-                firstFailure = file.cachedContents.isEmpty() ? failure : null;
+                firstFailure = failure;
             }
             if (buffer != null && failure != null && hasRefusedBytes() && file.isUsable()) {
                 refusedAppends.add(this);

@@ -11,15 +11,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DirectMemoryLimitTest {
     @Test
-    void failsWriteWhenRefusedSmallFilesHoldAllDirectMemory(@TempDir Path directory) throws Exception {
+    void failsWriteWithoutDirectMemoryForOneSegment(@TempDir Path directory) throws Exception {
         try (MockNode node = new MockNode(directory)) {
-            node.maxFileBytes = 0;
-            node.delaysAppendReplies = true;
             Path log = directory.resolve("writer.log");
             Process writer = new ProcessBuilder(
                             Path.of(System.getProperty("java.home"), "bin", "java")
                                     .toString(),
-                            "-XX:MaxDirectMemorySize=1536k",
+                            "-XX:MaxDirectMemorySize=512k",
                             "-cp",
                             System.getProperty("java.class.path"),
                             SmallFileWriter.class.getName(),
@@ -36,7 +34,7 @@ class DirectMemoryLimitTest {
         }
     }
 
-    /** Closes files of 64 KiB until a call fails. The first 16 fill the only segment before the node refuses them. */
+    /** Closes files of 64 KiB until a call fails. */
     static final class SmallFileWriter {
         private SmallFileWriter() {}
 

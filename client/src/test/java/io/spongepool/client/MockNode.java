@@ -17,7 +17,6 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -47,8 +46,8 @@ final class MockNode implements Closeable {
     /** Runs at a ping, with the bytes of this connection's unanswered appends. Returning true closes the connection. */
     volatile IntPredicate pingHandler = unansweredBytes -> false;
 
-    private final List<FrameHeader> unansweredAppends = new ArrayList<>();
-    private final ByteBuffer storedBytes = ByteBuffer.allocate(48 << 20);
+    private final List<FrameHeader> unansweredAppends = new CopyOnWriteArrayList<>();
+    private final ByteBuffer storedBytes = ByteBuffer.allocate(8 << 20);
 
     private final ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
     private volatile SocketChannel connection;
@@ -112,11 +111,21 @@ final class MockNode implements Closeable {
                     unansweredAppends.stream().mapToInt(FrameHeader::length).sum())) {
                 closeConnection();
             }
-            while (!unansweredAppends.isEmpty()) {
-                sendReply(unansweredAppends.remove(0));
-            }
+            sendDelayedReplies();
         }
         sendReply(request);
+    }
+
+    /** Answers the delayed appends and all later ones. Call it while no other request is in progress. */
+    void answerAppends() throws IOException {
+        delaysAppendReplies = false;
+        sendDelayedReplies();
+    }
+
+    private void sendDelayedReplies() throws IOException {
+        while (!unansweredAppends.isEmpty()) {
+            sendReply(unansweredAppends.remove(0));
+        }
     }
 
     private void sendReply(FrameHeader request) throws IOException {

@@ -7,12 +7,19 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +35,7 @@ class RefusedWriteTest {
     private static final int MIB = 1 << 20;
 
     private final byte[] expected = new byte[6 * MIB + 5];
+    private final ClientMemory memory = new ClientMemory(8);
     private MockNode node;
     private SpillSession session;
 
@@ -35,15 +43,15 @@ class RefusedWriteTest {
     void openSession(@TempDir Path directory) throws IOException {
         new Random(1).nextBytes(expected);
         node = new MockNode(directory);
-        session = SpillSession.open(node.socket, "task", new ClientMemory(8));
+        session = SpillSession.open(node.socket, "task", memory);
     }
 
     @AfterEach
     void closeSession() throws IOException {
         session.close();
         node.close();
-        assertThat(session.memory.pendingAppendBytes).isZero();
-        assertThat(session.memory.getAllocatedBytes()).isLessThanOrEqualTo(2 * MIB);
+        assertThat(memory.pendingAppendBytes).isZero();
+        assertThat(memory.getAllocatedBytes()).isLessThanOrEqualTo(2 * MIB);
     }
 
     @ParameterizedTest
@@ -109,7 +117,7 @@ class RefusedWriteTest {
         }
     }
 
-    /** Each writer keeps 1 MiB during its call: the refused bytes, or the start of a file that may still be small. */
+    /** Each writer keeps 1 MiB during its call, which the node refuses or takes. */
     @ParameterizedTest
     @CsvSource({"0, 2097152", "2097152, 1048576"})
     @Timeout(value = 15, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -131,17 +139,17 @@ class RefusedWriteTest {
             }));
         }
         // All writers enter their calls before any proceeds, so none can evict another.
-        session.lock.lock();
+        memory.lock.lock();
         try {
             for (FutureTask<Void> task : tasks) {
                 Thread thread = new Thread(task);
                 thread.start();
-                while (!session.lock.hasQueuedThread(thread)) {
+                while (!memory.lock.hasQueuedThread(thread)) {
                     Thread.sleep(1);
                 }
             }
         } finally {
-            session.lock.unlock();
+            memory.lock.unlock();
         }
         for (FutureTask<Void> task : tasks) {
             task.get();
@@ -175,23 +183,60 @@ class RefusedWriteTest {
     }
 
     @Test
-    void keepsRefusedSmallFileAndReportsNextRefusal() throws IOException {
+    void reportsRefusalOfSmallFileAtClose() throws IOException {
         node.maxFileBytes = 0;
-        SpillFile file = session.createFile();
-        try (SpillOutputStream output = file.openOutputStream()) {
-            output.write(expected, 0, 100_000);
-        }
-        assertThat(session.getStatistics().writtenBytes().getTotal()).isEqualTo(100_000);
-        SpillOutputStream nextOutput = session.createFile().openOutputStream();
-        nextOutput.write(1);
-        assertThatThrownBy(nextOutput::close).isInstanceOf(CapacityExceededException.class);
+        SpillOutputStream output = session.createFile().openOutputStream();
+        output.write(1);
+        assertThatThrownBy(output::close).isInstanceOf(CapacityExceededException.class);
+    }
 
-        // These writers need all of the memory.
-        node.maxFileBytes = Integer.MAX_VALUE;
-        for (int index = 0; index < 3000; index++) {
-            session.createFile().openOutputStream().write(expected, 1, 3000);
+    /** The other session's thread needs the buffers that hold the refused bytes. */
+    @Test
+    void neverWritesOverflowOnThreadOfOtherSession(@TempDir Path directory) throws Exception {
+        node.maxFileBytes = 0;
+        Set<Thread> writingThreads = ConcurrentHashMap.newKeySet();
+        Semaphore writePermits = new Semaphore(0);
+        ByteArrayOutputStream overflow = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] source, int offset, int length) {
+                writingThreads.add(Thread.currentThread());
+                writePermits.acquireUninterruptibly();
+                super.write(source, offset, length);
+            }
+        };
+        SpillOutputStream output = session.createFile().openOutputStream(overflow);
+        node.delaysAppendReplies = true;
+        output.write(expected, 0, MIB);
+        session.getStatistics();
+        node.answerAppends();
+        try (MockNode otherNode = new MockNode(Files.createDirectory(directory.resolve("other")));
+                SpillSession otherSession = SpillSession.open(otherNode.socket, "other", memory)) {
+            while (writingThreads.isEmpty()) {
+                otherSession.createFile().openOutputStream().write(expected, 0, 3000);
+            }
+            otherSession.createFile().openOutputStream().write(expected);
+        } finally {
+            writePermits.release(Integer.MAX_VALUE);
         }
-        assertThat(file.openInputStream()).hasBinaryContent(Arrays.copyOf(expected, 100_000));
+        assertThat(writingThreads).doesNotContain(Thread.currentThread());
+        output.close();
+        assertThat(Arrays.mismatch(overflow.toByteArray(), Arrays.copyOf(expected, MIB)))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void writesToChannelOverflowWhileInterrupted(@TempDir Path directory) throws IOException {
+        node.maxFileBytes = 0;
+        Path path = directory.resolve("overflow");
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            Thread.currentThread().interrupt();
+            try (SpillOutputStream output = session.createFile().openOutputStream(Channels.newOutputStream(channel))) {
+                writeAndSync(output);
+            } finally {
+                assertThat(Thread.interrupted()).isTrue();
+            }
+        }
+        assertThat(Arrays.mismatch(Files.readAllBytes(path), expected)).isEqualTo(-1);
     }
 
     private void writeAndSync(SpillOutputStream output) throws IOException {

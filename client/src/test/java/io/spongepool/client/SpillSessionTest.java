@@ -8,6 +8,7 @@ import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolVersion;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,27 +42,6 @@ class SpillSessionTest {
     @AfterEach
     void stopNode() throws IOException {
         node.close();
-    }
-
-    @Test
-    void closesAndReadsSmallFileWithoutWaitingForNode() throws IOException {
-        node.delaysAppendReplies = true;
-        try (SpillSession session = SpillSession.open(node.socket, "task")) {
-            SpillFile file = session.createFile();
-            try (SpillOutputStream output = file.openOutputStream()) {
-                for (int index = 0; index < 40; index++) {
-                    output.write(expected);
-                }
-            }
-            try (SpillInputStream input = file.openInputStream()) {
-                for (int index = 0; index < 40; index++) {
-                    assertThat(input.readNBytes(expected.length)).isEqualTo(expected);
-                }
-            }
-        }
-        assertThat(node.requests)
-                .extracting(FrameHeader::type)
-                .containsExactly(MessageType.OPEN_SESSION, MessageType.APPEND, MessageType.CLOSE_SESSION);
     }
 
     @Test
@@ -120,7 +102,7 @@ class SpillSessionTest {
         node.preamble = ProtocolVersion.encodePreamble().putChar(4, (char) 7).putChar(6, (char) 9);
         assertThatThrownBy(() -> SpillSession.open(node.socket, "task"))
                 .isInstanceOf(NodeUnavailableException.class)
-                .hasMessageContaining("versions 2 to 3 and its peer 7 to 9");
+                .hasMessageContaining("versions 2 to 4 and its peer 7 to 9");
     }
 
     @Test
@@ -165,6 +147,43 @@ class SpillSessionTest {
         }
     }
 
+    @Test
+    void spillsWhileOtherSessionsWaitForStalledNodes(@TempDir Path directory) throws Exception {
+        ClientMemory memory = new ClientMemory(8);
+        List<AutoCloseable> resources = new ArrayList<>();
+        List<Thread> writers = new ArrayList<>();
+        Semaphore stall = new Semaphore(0);
+        byte[] bytes = new byte[4 << 20];
+        try {
+            for (int index = 0; index < 16; index++) {
+                MockNode stalledNode = new MockNode(Files.createDirectory(directory.resolve("node-" + index)));
+                stalledNode.delaysAppendReplies = true;
+                stalledNode.pingHandler = unansweredBytes -> {
+                    stall.acquireUninterruptibly();
+                    return false;
+                };
+                SpillSession session = SpillSession.open(stalledNode.socket, "stalled", memory);
+                resources.addAll(List.of(session, stalledNode));
+                writers.add(new Thread(new FutureTask<>(() -> {
+                    writeFile(session, bytes);
+                    return null;
+                })));
+                writers.get(index).start();
+            }
+            await().atMost(Duration.ofSeconds(30)).until(() -> stall.getQueueLength() == writers.size());
+            try (SpillSession session = SpillSession.open(node.socket, "healthy", memory)) {
+                assertThat(writeFile(session, bytes).openInputStream()).hasBinaryContent(bytes);
+            }
+            assertThat(writers).allMatch(Thread::isAlive);
+            assertThat(memory.getAllocatedBytes()).isLessThanOrEqualTo(8 << 20);
+        } finally {
+            stall.release(Integer.MAX_VALUE);
+            for (AutoCloseable resource : resources) {
+                resource.close();
+            }
+        }
+    }
+
     private SpillFile writeFile(SpillSession session) throws IOException {
         return writeFile(session, expected);
     }
@@ -173,8 +192,6 @@ class SpillSessionTest {
         SpillFile file = session.createFile();
         try (SpillOutputStream output = file.openOutputStream()) {
             output.write(bytes);
-            // Otherwise the client keeps a small file.
-            output.sync();
         }
         return file;
     }

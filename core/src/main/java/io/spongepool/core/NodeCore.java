@@ -4,6 +4,7 @@ import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.admin.ClusterAdministration;
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.GrantService;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Problems;
@@ -81,6 +82,10 @@ public final class NodeCore {
 
     public SpillService getSpillService() {
         return owner.getSpillService();
+    }
+
+    public GrantService getGrantService() {
+        return owner.getGrantService();
     }
 
     public AdminService getAdminService() {

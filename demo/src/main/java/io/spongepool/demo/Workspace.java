@@ -39,7 +39,7 @@ final class Workspace {
 
     synchronized LocalCluster startCluster(UnaryOperator<ClusterBuilder> configurer) throws IOException {
         cluster = configurer
-                .apply(LocalCluster.builder(createDirectory("cluster")))
+                .apply(LocalCluster.builder(createDirectory("cluster")).enableShortCircuit())
                 .start();
         return cluster;
     }

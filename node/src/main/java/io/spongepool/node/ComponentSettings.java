@@ -27,7 +27,11 @@ final class ComponentSettings {
                 config.getAdminUserIds(),
                 config.find(Settings.CLIENT_BUFFER_SIZE)
                         .orElse(LocalSettings.computeBufferBytes(SystemMemory.readTotalBytes())),
-                config.getStagingBytes());
+                config.getStagingBytes(),
+                config.getShortCircuitBytes() > 0,
+                config.get(Settings.DISK_DIRECTORIES),
+                config.get(Settings.DISK_RESERVE),
+                config.get(Settings.DISK_MAX_LEND_PERCENT));
     }
 
     static PeerSettings createPeerSettings(NodeConfig config) throws ConfigException {

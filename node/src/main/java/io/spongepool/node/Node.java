@@ -21,7 +21,9 @@ import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.config.Units;
 import io.spongepool.node.http.StatusServer;
+import io.spongepool.node.local.GrantPublisher;
 import io.spongepool.node.local.LocalServer;
+import io.spongepool.node.local.LocalSettings;
 import io.spongepool.node.memory.OomScore;
 import io.spongepool.node.memory.PoolLimitController;
 import io.spongepool.node.metadata.CorruptLogException;
@@ -136,6 +138,9 @@ final class Node {
         nodeCore.getProblems().restoreEvents(eventFile.readEvents(), eventFile::writeEvents);
         RosterFile rosterFile = new RosterFile(allDirectories);
         nodeCore.getSilentMembers().restoreRoster(rosterFile.readRoster(), rosterFile::writeRoster);
+        LocalSettings localSettings = ComponentSettings.createLocalSettings(config);
+        GrantPublisher grantPublisher =
+                new GrantPublisher(localSettings, nodeCore.getGrantService(), disk::getFailureReasons, core);
         startCore(nodeCore, memoryDirectory);
 
         PoolLimitController poolLimit = PoolLimitController.start(
@@ -164,11 +169,13 @@ final class Node {
             registerResource(StatusServer.start(config.resolveHttpAddress(), status));
         }
         registerResource(LocalServer.start(
-                ComponentSettings.createLocalSettings(config),
+                localSettings,
                 selfTest.getSpillService(),
+                nodeCore.getGrantService(),
                 new NodeAdminHandler(admin, core, status, poolLimit),
                 allocator,
                 core));
+        registerResource(grantPublisher).start();
         fileKeeper = new FileKeeper(
                 memoryFiles,
                 List.of(lock::ensureLocked, identity::restoreFile, mounts::restoreFile, pidFile::restoreFile));

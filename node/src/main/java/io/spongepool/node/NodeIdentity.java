@@ -6,6 +6,7 @@ import io.spongepool.core.status.Problem;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.os.FileModes;
+import io.spongepool.node.storage.TextFiles;
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.InetAddress;

@@ -1,6 +1,7 @@
 package io.spongepool.node;
 
 import io.spongepool.node.os.FileModes;
+import io.spongepool.node.storage.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

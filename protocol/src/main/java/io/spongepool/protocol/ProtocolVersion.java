@@ -10,9 +10,12 @@ public final class ProtocolVersion {
     /** The first version with segments of shared memory and with heartbeats. */
     public static final int SEGMENTS_VERSION = 3;
 
+    /** The first version with UPDATE_GRANT. */
+    public static final int GRANTS_VERSION = 4;
+
     private static final int MAGIC = 0x53504743; // "SPGC"
     private static final int MIN_VERSION = 2;
-    private static final int MAX_VERSION = 3;
+    private static final int MAX_VERSION = 4;
 
     private ProtocolVersion() {}
 

@@ -28,7 +28,6 @@ final class TaskState {
                 SparkAgent.getSocket(),
                 taskName,
                 isLastAttempt(context, SparkEnv.get().conf()));
-        store.allowHeapFiles();
     }
 
     private static boolean isLastAttempt(TaskContext context, SparkConf configuration) {

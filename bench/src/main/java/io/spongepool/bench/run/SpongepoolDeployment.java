@@ -40,6 +40,7 @@ public final class SpongepoolDeployment implements Deployment {
         this.clientClassPath = Commands.runProcess(Launcher.configureEnvironment(
                 new ProcessBuilder(Launcher.getScript().toString(), "classpath")));
         ClusterBuilder builder = LocalCluster.builder(testbed.directory.resolve("cluster"))
+                .enableShortCircuit()
                 .nodeCount(testbed.nodes.size())
                 .separateFileSystems();
         for (NodeSpec node : testbed.nodes) {

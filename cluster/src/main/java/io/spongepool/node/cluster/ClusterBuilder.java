@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class ClusterBuilder {
     private int nodeCount = 3;
     private int nodesPerMachine = 1;
     private String javaOptions = "";
+    private IntPredicate shortCircuitNodes = index -> false;
 
     ClusterBuilder(Path directory) {
         this.directory = directory;
@@ -82,6 +84,16 @@ public final class ClusterBuilder {
     /** Runs a node through a command that executes its arguments, such as {@code ip netns exec NAME}. */
     public ClusterBuilder commandPrefix(int index, List<String> prefix) {
         commandPrefixes.put(index, List.copyOf(prefix));
+        return this;
+    }
+
+    /** Gives all nodes the default {@code short-circuit.size}. Without this it is 0, so that tests reach the node. */
+    public ClusterBuilder enableShortCircuit() {
+        return enableShortCircuit(index -> true);
+    }
+
+    public ClusterBuilder enableShortCircuit(IntPredicate nodeIndexes) {
+        shortCircuitNodes = nodeIndexes;
         return this;
     }
 
@@ -161,6 +173,9 @@ public final class ClusterBuilder {
                         .mapToObj(seedIndex -> getAddressAndOverrides(seedIndex, reservation))
                         .map(seed -> seed.get("node.host") + ":" + seed.get("node.port"))
                         .collect(Collectors.joining(",")));
+        if (!shortCircuitNodes.test(index)) {
+            settings.put("short-circuit.size", "0");
+        }
         settings.putAll(getAddressAndOverrides(index, reservation));
 
         Files.setPosixFilePermissions(

@@ -120,7 +120,8 @@ public final class LocalCluster implements AutoCloseable {
         }
         for (LocalNode node : nodes) {
             deleteContents(node.getDiskDirectory());
-            for (Path path : List.of(node.getMemoryLink(), node.getSocket(), node.getPidFile())) {
+            for (Path path : List.of(
+                    node.getMemoryLink(), node.getSocket(), Path.of(node.getSocket() + ".grant"), node.getPidFile())) {
                 Files.deleteIfExists(path);
             }
         }

@@ -111,4 +111,14 @@ public interface CoreSettings {
     default long getUserTotalQuotaBytes() {
         return Long.MAX_VALUE;
     }
+
+    /** Returns the most bytes that one session may keep in its own files. */
+    default long getShortCircuitBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns whether any disk directory is configured. */
+    default boolean hasDisks() {
+        return true;
+    }
 }

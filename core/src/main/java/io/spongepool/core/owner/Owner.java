@@ -1,5 +1,6 @@
 package io.spongepool.core.owner;
 
+import io.spongepool.core.api.GrantService;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
@@ -40,6 +41,7 @@ import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.SessionId;
+import io.spongepool.protocol.Tier;
 import io.spongepool.protocol.TierBytes;
 import java.util.Comparator;
 import java.util.List;
@@ -71,6 +73,7 @@ public final class Owner {
     private final SessionTable sessions;
     private final OwnerRecovery recovery;
     private final SpillService frontend;
+    private final GrantTable grants;
     private TierBytes lastPlacedBytes = TierBytes.ZERO;
     private TierBytes placementRates = TierBytes.ZERO;
     private long lastRateNanos;
@@ -100,7 +103,9 @@ public final class Owner {
                 new PlacementState(context, capacity, ledger, cleanCopies, selector, mover::countWaitingPlacements),
                 progress);
         sessions = new SessionTable(context, this::releaseFile);
-        appends = new AppendQueue(context, ledger, flusher, new TotalQuota(context, sessions), progress);
+        TotalQuota quota = new TotalQuota(context, sessions);
+        grants = new GrantTable(context, capacity, sessions, quota);
+        appends = new AppendQueue(context, ledger, flusher, quota, progress);
         cache = new ReadCache(context.settings.getReadBufferBytes());
         CopyReader copyReader = new CopyReader(context, holders, identity, ledger, cleanCopies);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader);
@@ -120,6 +125,10 @@ public final class Owner {
 
     public SpillService getSpillService() {
         return frontend;
+    }
+
+    public GrantService getGrantService() {
+        return grants;
     }
 
     public void replay(LogRecord record) {
@@ -142,6 +151,7 @@ public final class Owner {
 
     public void onTick() {
         sessions.onTick();
+        grants.onTick();
         holders.onTick();
         workingSet.onTick();
         leases.onTick();
@@ -190,7 +200,7 @@ public final class Owner {
     }
 
     public TierBytes getPlacedBytes() {
-        return ledger.getPlacedBytes();
+        return ledger.getPlacedBytes().plus(Tier.LOCAL_MEMORY, context.metrics.get(Metric.SHORT_CIRCUIT_BYTES_TOTAL));
     }
 
     public TierBytes getPlacementRates() {
@@ -206,7 +216,7 @@ public final class Owner {
         context.metrics.set(
                 Metric.FILES,
                 sessions.getSessions().stream()
-                        .mapToLong(session -> session.getFiles().size())
+                        .mapToLong(session -> session.getStatus().fileCount())
                         .sum());
         context.metrics.set(Metric.STAGING_BYTES, ledger.getStagedBytes().get());
         context.metrics.set(Metric.STAGING_LIMIT_BYTES, context.settings.getStagingBytes());
@@ -291,7 +301,7 @@ public final class Owner {
     private void updatePlacementRates() {
         long elapsedNanos = context.getRunningNanos() - lastRateNanos;
         if (elapsedNanos >= Durations.SECOND) {
-            TierBytes placedBytes = ledger.getPlacedBytes();
+            TierBytes placedBytes = getPlacedBytes();
             placementRates = TierBytes.from(tier -> (long)
                     ((double) (placedBytes.get(tier) - lastPlacedBytes.get(tier)) * Durations.SECOND / elapsedNanos));
             lastPlacedBytes = placedBytes;

@@ -72,7 +72,7 @@ final class SpillFrontend implements SpillService {
         if (session.getDescriptor().token().matches(token)
                 && session.getDescriptor().userId() == userId) {
             session.attach();
-            callback.onSuccess(session.getStatus());
+            callback.onSuccess(session.getNodeStatus());
         } else {
             callback.onFailure(new Failure(
                     Failure.Kind.ACCESS_DENIED, "The token or user " + userId + " does not match session " + id));
@@ -99,7 +99,7 @@ final class SpillFrontend implements SpillService {
     public void getSessionStatus(SessionId id, Callback<SessionStatus> callback) {
         Session session = findSession(id, callback);
         if (session != null) {
-            callback.onSuccess(session.getStatus());
+            callback.onSuccess(session.getNodeStatus());
         }
     }
 
@@ -214,7 +214,7 @@ final class SpillFrontend implements SpillService {
         return session;
     }
 
-    private static Failure createUnknownSessionFailure(SessionId id) {
+    static Failure createUnknownSessionFailure(SessionId id) {
         return new Failure(
                 Failure.Kind.UNKNOWN_SESSION,
                 "Session " + id + " has ended, or the node has lost its memory directory");

@@ -18,6 +18,8 @@ public final class Capacity {
     private static final long DISK_QUEUE_NANOS = 60 * Durations.MILLISECOND;
     private static final long DISK_BUSY_NANOS = 200 * Durations.MILLISECOND;
 
+    private static final int SMALL_SPILL_RESERVE_DIVISOR = 32;
+
     private final NodeContext context;
     private final DiskStore disk;
     private final CachedSlots localMemory;
@@ -26,6 +28,7 @@ public final class Capacity {
     private final ReleaseBudget budget;
     private final WriteQueue writeQueue;
     private final List<Consumer<Set<Long>>> writeBackFailureListeners = new ArrayList<>();
+    private TaskBytes taskBytes = TaskBytes.ZERO;
     private long poolLimitBytes;
     private long repairReserveBytes;
     private boolean poolLimitKnown;
@@ -107,6 +110,23 @@ public final class Capacity {
         return Math.max(0, poolLimitBytes - localMemory.getUsedBytes() - lentMemory.getUsedBytes());
     }
 
+    /** Counts the files that local tasks write themselves as local memory, disk space and unwritten bytes. */
+    public void setTaskBytes(TaskBytes bytes) {
+        localMemory.chargeBytes(bytes.memoryBytes() - taskBytes.memoryBytes());
+        taskBytes = bytes;
+        disk.setExternalBytes(bytes.allocatedBytes());
+        budget.setTaskBytes(bytes.unwrittenBytes());
+    }
+
+    /** Returns the bytes that tasks may add to their own files: those that stay in memory without a wait for the disks. */
+    public long getGrantableBytes() {
+        long burstBytes = disk.isContended() ? writeQueue.getIdleDiskBurstBytes() : writeQueue.getBurstBytes(true);
+        // Samples of the free space lag behind tasks' writes, so their files are subtracted again.
+        long diskBytes = getLendableDiskBytes() - taskBytes.allocatedBytes();
+        long memoryBytes = getPoolFreeBytes() - poolLimitBytes / SMALL_SPILL_RESERVE_DIVISOR;
+        return Math.min(Math.min(burstBytes, budget.getTaskRoomBytes()), Math.min(diskBytes, memoryBytes));
+    }
+
     /** Returns the disk space for the node's own chunks, in memory or not. */
     public long getDiskFreeBytes() {
         return subtractQueuedBytes(disk.getAvailableBytes() - repairReserveBytes);
@@ -181,6 +201,10 @@ public final class Capacity {
 
     private long subtractQueuedBytes(long bytes) {
         boolean failing = context.getNanos() - diskFailureNanos < FAILURE_BACKOFF_NANOS;
-        return failing ? 0 : Math.max(0, bytes - writeQueue.getQueuedBytes());
+        return failing
+                ? 0
+                : Math.max(
+                        0,
+                        bytes - writeQueue.getQueuedBytes() - (taskBytes.memoryBytes() - taskBytes.allocatedBytes()));
     }
 }

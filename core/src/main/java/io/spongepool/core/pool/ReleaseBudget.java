@@ -20,6 +20,7 @@ final class ReleaseBudget {
     private final DiskStore disk;
     private long dirtyLimitBytes;
     private long spareBytes;
+    private long taskBytes;
     /** Exceeds the target after the target has fallen below the unwritten bytes. */
     private long ceilingBytes;
 
@@ -38,7 +39,23 @@ final class ReleaseBudget {
         applyTarget();
     }
 
+    /** Sets the unwritten bytes of the files that tasks write themselves. */
+    void setTaskBytes(long bytes) {
+        taskBytes = bytes;
+        applyTarget();
+    }
+
+    /** Returns the bytes that tasks may add to those. The node keeps a quarter of the budget, for its long writes. */
+    long getTaskRoomBytes() {
+        return getTotalBytes() / 4 * 3 - taskBytes;
+    }
+
+    /** Returns the part of the budget for the node's writes. */
     long getTargetBytes() {
+        return raiseToMinimum(getTotalBytes() / 4 + Math.max(0, getTotalBytes() - getTotalBytes() / 4 - taskBytes));
+    }
+
+    private long getTotalBytes() {
         long backingBytes = Durations.getBytesIn(settings.getBackingTime().toNanos(), disk.getWriteBytesPerSecond());
         return raiseToMinimum(Math.min(backingBytes, Math.min(dirtyLimitBytes, disk.getMaxUnwrittenBytes())));
     }

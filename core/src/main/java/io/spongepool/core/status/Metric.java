@@ -8,6 +8,7 @@ public enum Metric {
     STORED_BYTES("Bytes of this node's sessions by their current tier."),
     APPENDED_BYTES_TOTAL("Bytes acknowledged to local tasks."),
     COMPRESSION_SAVED_BYTES_TOTAL("Bytes that compression removed from local tasks' chunks."),
+    SHORT_CIRCUIT_BYTES_TOTAL("The part of the appended bytes that tasks have written to their own files."),
     READ_BYTES_TOTAL("Bytes returned to local tasks."),
     REMOTE_PLACEMENTS_TOTAL("Chunks that this node stored on holders, parity included."),
     REJECTED_PLACEMENTS_TOTAL("Puts of this node that a holder rejected."),

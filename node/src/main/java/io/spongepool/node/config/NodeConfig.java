@@ -214,6 +214,16 @@ public final class NodeConfig implements CoreSettings {
     }
 
     @Override
+    public long getShortCircuitBytes() {
+        return getLimit(Settings.SHORT_CIRCUIT_SIZE);
+    }
+
+    @Override
+    public boolean hasDisks() {
+        return !get(Settings.DISK_DIRECTORIES).isEmpty();
+    }
+
+    @Override
     public boolean isTierOrderStrict() {
         return tierOrderStrict;
     }

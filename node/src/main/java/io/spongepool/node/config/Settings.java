@@ -110,6 +110,11 @@ public final class Settings {
             AUTO,
             BUFFER_SIZE,
             "The memory for all local tasks' transfers: shared memory, appends that wait for staging, and unsent replies. `auto` is a sixteenth of the machine's or the cgroup's memory, and at most 1 GiB.");
+    public static final Setting<Long> SHORT_CIRCUIT_SIZE = defineSetting(
+            "short-circuit.size",
+            AUTO,
+            SIZE,
+            "The cap on the bytes that one session [writes to its own files](client.md#the-short-circuit) in `disk.directories`. With `auto`, only the pool limits them. With 0, all bytes pass through the node.");
     public static final Setting<List<Path>> DISK_DIRECTORIES = defineSetting(
             "disk.directories",
             "/var/lib/spongepool",

@@ -6,6 +6,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.GrantRequest;
 import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.SessionRequest;
 import io.spongepool.protocol.WireText;
@@ -76,7 +77,7 @@ final class ClientConnection implements ClientStream.Listener {
         receiver = new RequestReceiver(this, stream, server.allocator(), appendAccount);
         replies = new ReplyWriter(this, stream, server.allocator(), appendAccount, readAccount);
         admission = new ReplyAdmission(this, readAccount);
-        session = new SessionHandler(client, server, replies, () -> enqueueTask(this::close));
+        session = new SessionHandler(client, server, this);
         segments = new SegmentTable(server.segmentDirectory());
     }
 
@@ -100,6 +101,19 @@ final class ClientConnection implements ClientStream.Listener {
     void enqueueTask(Task task) {
         tasks.add(task);
         scheduleTasks();
+    }
+
+    /** Sends the queued replies and, if given, the error that the session has ended, and then closes. Thread-safe. */
+    void closeLater(@Nullable String sessionEndMessage) {
+        enqueueTask(() -> {
+            if (!closed) {
+                if (sessionEndMessage != null) {
+                    replies.writeRejection(ErrorCode.UNKNOWN_SESSION, sessionEndMessage);
+                }
+                replies.flushReplies();
+                close();
+            }
+        });
     }
 
     @Override
@@ -144,6 +158,10 @@ final class ClientConnection implements ClientStream.Listener {
             case READ -> {
                 SharedSegment target = segments.selectSegment(request);
                 admission.submitRequest(request, () -> coreTasks.add(() -> session.readBytes(request, target)));
+            }
+            case UPDATE_GRANT -> {
+                GrantRequest usage = GrantRequest.decode(body.nioBuffer());
+                coreTasks.add(() -> session.updateGrant(request, usage));
             }
             case DELETE -> coreTasks.add(() -> session.deleteFile(request));
             case GET_STATISTICS, CLOSE_SESSION -> coreTasks.add(() -> session.reportStatistics(request));

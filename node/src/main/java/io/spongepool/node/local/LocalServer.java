@@ -6,6 +6,7 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.spongepool.core.api.GrantService;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.node.os.FileModes;
 import java.io.IOException;
@@ -56,6 +57,7 @@ public final class LocalServer implements AutoCloseable {
     public static LocalServer start(
             LocalSettings settings,
             SpillService spillService,
+            GrantService grantService,
             AdminHandler adminHandler,
             ByteBufAllocator allocator,
             Executor core)
@@ -70,6 +72,7 @@ public final class LocalServer implements AutoCloseable {
         adminUserIds.addAll(List.of(0, nodeUserId));
         ServerContext context = new ServerContext(
                 spillService,
+                grantService,
                 adminHandler,
                 core,
                 adminUserIds,
@@ -78,6 +81,12 @@ public final class LocalServer implements AutoCloseable {
                 new MemoryBudget(streamBytes),
                 segmentDirectory,
                 new HashMap<>());
+        core.execute(() -> grantService.addSessionEndListener(id -> {
+            SessionHandler handler = context.attachments().get(id);
+            if (handler != null) {
+                handler.onSessionEnd();
+            }
+        }));
         LocalServer server = new LocalServer(socket, nodeUserId, context);
         server.startListening();
         return server;

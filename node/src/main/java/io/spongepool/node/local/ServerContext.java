@@ -1,6 +1,7 @@
 package io.spongepool.node.local;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.spongepool.core.api.GrantService;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.protocol.SessionId;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executor;
  */
 record ServerContext(
         SpillService spillService,
+        GrantService grantService,
         AdminHandler adminHandler,
         Executor core,
         Set<Integer> adminUserIds,

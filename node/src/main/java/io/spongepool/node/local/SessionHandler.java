@@ -1,6 +1,7 @@
 package io.spongepool.node.local;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.GrantService;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.api.ReadMode;
 import io.spongepool.core.api.SessionDescriptor;
@@ -8,10 +9,12 @@ import io.spongepool.core.api.SpillService;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.GrantRequest;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.SessionReply;
 import io.spongepool.protocol.SessionRequest;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +23,20 @@ import org.jspecify.annotations.Nullable;
 final class SessionHandler {
     private final ClientIdentity client;
     private final SpillService service;
+    private final GrantService grants;
     private final Map<SessionId, SessionHandler> attachments;
     private final ReplyWriter replies;
-    private final Runnable connectionCloser;
+    private final ClientConnection connection;
     private @Nullable SessionId sessionId;
+    private boolean closing;
 
-    SessionHandler(ClientIdentity client, ServerContext server, ReplyWriter replies, Runnable connectionCloser) {
+    SessionHandler(ClientIdentity client, ServerContext server, ClientConnection connection) {
         this.client = client;
         this.service = server.spillService();
+        this.grants = server.grantService();
         this.attachments = server.attachments();
-        this.replies = replies;
-        this.connectionCloser = connectionCloser;
+        this.replies = connection.getReplies();
+        this.connection = connection;
     }
 
     /** Serves OPEN_SESSION and ATTACH_SESSION. The service answers both at once, before a pipelined request arrives. */
@@ -45,7 +51,7 @@ final class SessionHandler {
             if (previous != null) {
                 // Its late requests must not be applied after those of this connection.
                 previous.sessionId = null;
-                previous.connectionCloser.run();
+                previous.connection.closeLater(null);
             }
             sendStatus(request, status);
         });
@@ -71,6 +77,24 @@ final class SessionHandler {
             attachments.remove(sessionId);
             service.detachSession(sessionId);
             sessionId = null;
+        }
+    }
+
+    /** Frees the connection's shared memory. The client's exit would not, if a child process has its descriptors. */
+    void onSessionEnd() {
+        connection.closeLater(closing ? null : "Session " + sessionId + " has ended");
+    }
+
+    void updateGrant(FrameHeader request, GrantRequest usage) {
+        SessionId id = findSession(request);
+        if (id != null) {
+            grants.updateGrant(
+                    id,
+                    usage,
+                    createCallback(
+                            request,
+                            bytes -> replies.sendSuccess(
+                                    request, ByteBuffer.allocate(Long.BYTES).putLong(0, bytes))));
         }
     }
 
@@ -119,10 +143,11 @@ final class SessionHandler {
         SessionId id = findSession(request);
         if (id != null) {
             service.getSessionStatus(id, createCallback(request, status -> {
+                sendStatus(request, status);
                 if (request.type() == MessageType.CLOSE_SESSION) {
+                    closing = true;
                     service.closeSession(id);
                 }
-                sendStatus(request, status);
             }));
         }
     }

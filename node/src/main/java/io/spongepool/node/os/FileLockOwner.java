@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param processId 0 if the process is in a PID namespace that this one cannot see
  */
 public record FileLockOwner(int userId, int processId) {
-    private static final int O_NOFOLLOW = Platform.isARM() || Platform.isPPC() ? 0x8000 : 0x20000;
-    private static final int O_NOCTTY_NONBLOCK_CLOEXEC = 0x80900;
+    static final int O_NOFOLLOW = Platform.isARM() || Platform.isPPC() ? 0x8000 : 0x20000;
+    static final int O_NOCTTY_NONBLOCK_CLOEXEC = 0x80900;
     private static final int S_IFMT = 0xf000;
     private static final int S_IFREG = 0x8000;
     private static final int GROUP_OTHER_WRITE = 0x12;

@@ -32,6 +32,7 @@ class ConnectionAcceptorTest {
                 new ServerContext(
                         null,
                         null,
+                        null,
                         Runnable::run,
                         Set.of(ADMIN_USER_ID),
                         ByteBufAllocator.DEFAULT,

@@ -65,6 +65,7 @@ public final class SoakRunner implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterBuilder builder = LocalCluster.builder(directory)
+                .enableShortCircuit()
                 .nodeCount(NODE_COUNT)
                 .memoryBytes(96L << 20)
                 .setting("disk.write-rate", "100 MiB/s");

@@ -123,6 +123,16 @@ class NodeOutageTest extends SharedClusterTest {
                 assertThat(owner.getMemoryDirectory().resolve("transfer")).isEmptyDirectory());
     }
 
+    /** A child that native code starts inherits the pipes, so the node sees no end of the stream. */
+    @Test
+    void freesSharedMemoryOfKilledTaskWhoseChildHasItsDescriptors() throws IOException {
+        Path nodeMappings = Path.of("/proc/" + owner.getProcessId() + "/maps");
+        NativeChild.killParent(
+                startTask(List.of(), "fork"),
+                () -> assertThat(Files.readString(nodeMappings)).contains("/transfer/"),
+                () -> assertThat(Files.readString(nodeMappings)).doesNotContain("/transfer/"));
+    }
+
     @Test
     void endsSessionsOfStoppedContainer() throws IOException {
         SpillFile file = writeFile(session, 5, MIB);

@@ -29,6 +29,7 @@ abstract class SharedClusterTest {
     @BeforeAll
     void startCluster(@TempDir Path directory) throws IOException {
         cluster = LocalCluster.builder(directory)
+                .enableShortCircuit(index -> usesShortCircuit())
                 .nodeCount(4)
                 .memoryBytes(512L << 20)
                 .diskBytes(2L << 30)
@@ -52,6 +53,10 @@ abstract class SharedClusterTest {
     void closeSession() throws IOException {
         session.close();
         await().atMost(Duration.ofSeconds(60)).until(() -> owner.getMetric("SESSIONS") == 0);
+    }
+
+    boolean usesShortCircuit() {
+        return false;
     }
 
     Process startTask(List<String> prefix, String taskName) throws IOException {

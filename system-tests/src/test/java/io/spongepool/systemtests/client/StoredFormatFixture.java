@@ -83,6 +83,7 @@ class StoredFormatFixture {
     /** The addresses are fixed, because the metadata log names the holders. */
     static ClusterBuilder createBuilder(Path directory) {
         ClusterBuilder builder = LocalCluster.builder(directory)
+                .enableShortCircuit()
                 .nodeCount(NODE_COUNT)
                 .memoryBytes(0)
                 .separateFileSystems()

@@ -1,5 +1,6 @@
 package io.spongepool.systemtests.client;
 
+import com.sun.jna.NativeLibrary;
 import io.spongepool.client.AdminClient;
 import io.spongepool.client.SpillFile;
 import io.spongepool.client.SpillInputStream;
@@ -55,6 +56,13 @@ final class TaskProcess {
                 case "merge" -> mergeRuns(session);
                 case "sessions" -> mergeInSessions(socket);
                 case "hold" -> holdFile(session);
+                case "fork" -> {
+                    TestFiles.writeFile(session, 1, 4 * TestFiles.MIB);
+                    NativeLibrary.getInstance("c")
+                            .getFunction("system")
+                            .invokeInt(new Object[] {"sleep 120 > /dev/null & echo $!"});
+                    holdFile(session);
+                }
                 case "reclaim" -> {
                     try (AdminClient admin = AdminClient.open(socket)) {
                         System.out.println(

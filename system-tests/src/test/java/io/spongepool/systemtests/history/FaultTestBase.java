@@ -26,7 +26,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Runs a cluster under load, and checks the recorded history after each test. Nodes 0 to 2 are the trackers, 0 to 4 the
- * lenders, and 5 and 6 the owners, whose pools and disks are so small that their tasks use all four tiers. All timeouts
+ * lenders, and 5 and 6 the owners, whose pools and disks are so small that their tasks use all four tiers. The tasks of node 6
+ * write their local bytes themselves, and those of node 5 send all bytes to the node. All timeouts
  * have their default values. The directory of a failed test is kept.
  */
 @Execution(ExecutionMode.CONCURRENT)
@@ -92,6 +93,7 @@ abstract class FaultTestBase {
     ClusterBuilder createBuilder() {
         // A fixed write rate makes the choice of tier independent of the test machine's disk.
         ClusterBuilder builder = LocalCluster.builder(directory)
+                .enableShortCircuit(index -> index == OTHER_OWNER)
                 .nodeCount(NODE_COUNT)
                 .memoryBytes(32 * MIB)
                 .setting("disk.write-rate", "100 MiB/s");

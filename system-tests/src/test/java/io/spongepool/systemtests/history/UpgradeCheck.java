@@ -39,6 +39,7 @@ class UpgradeCheck extends FaultTestBase {
 
     private void startPreviousRelease(String ownerDiskSize) throws Exception {
         ClusterBuilder builder = createBuilder()
+                .enableShortCircuit()
                 .separateFileSystems()
                 .setting(OWNER, "memory.size", "160m")
                 .setting(OWNER, "disk.size", ownerDiskSize)

@@ -9,6 +9,7 @@ import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.port.ChunkCodec;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.core.status.Text;
+import io.spongepool.protocol.GrantRequest;
 import io.spongepool.protocol.Tier;
 import io.spongepool.protocol.TierBytes;
 import java.util.LinkedHashMap;
@@ -55,6 +56,10 @@ public final class Session {
     private TierBytes storedBytes = TierBytes.ZERO;
 
     private long expectedBytes;
+    /** What the task has last reported of its own files, and what those may take. */
+    private GrantRequest taskUsage = GrantRequest.EMPTY;
+
+    private long grantedBytes;
     private boolean attached;
     private long detachNanos;
 
@@ -128,7 +133,24 @@ public final class Session {
 
     /** Returns the bytes that the session has written or, if that is more, has announced. */
     public long estimateTotalBytes() {
-        return Math.max(expectedBytes, writtenBytes.getTotal());
+        return Math.max(expectedBytes, writtenBytes.getTotal() + taskUsage.writtenBytes());
+    }
+
+    public GrantRequest getTaskUsage() {
+        return taskUsage;
+    }
+
+    public void setTaskUsage(GrantRequest taskUsage) {
+        this.taskUsage = taskUsage;
+    }
+
+    public long getGrantedBytes() {
+        return grantedBytes;
+    }
+
+    public void setGrantedBytes(long bytes) {
+        chargeMemory(bytes - grantedBytes);
+        grantedBytes = bytes;
     }
 
     public boolean isAttached() {
@@ -149,8 +171,13 @@ public final class Session {
     }
 
     public boolean isWithinQuota(CoreSettings settings, long additionalBytes) {
-        return memoryBytes.get() + additionalBytes <= settings.getSessionMemoryQuotaBytes()
-                && userMemoryBytes.get() + additionalBytes <= settings.getUserMemoryQuotaBytes();
+        return additionalBytes <= getMemoryQuotaRoomBytes(settings);
+    }
+
+    public long getMemoryQuotaRoomBytes(CoreSettings settings) {
+        return Math.min(
+                settings.getSessionMemoryQuotaBytes() - memoryBytes.get(),
+                settings.getUserMemoryQuotaBytes() - userMemoryBytes.get());
     }
 
     /** Removes a file, and returns it if it existed. */
@@ -202,15 +229,24 @@ public final class Session {
         userMemoryBytes.add(delta);
     }
 
+    /** Returns the status without the task's own files, which its client adds. */
+    public SessionStatus getNodeStatus() {
+        return createStatus(GrantRequest.EMPTY);
+    }
+
     public SessionStatus getStatus() {
+        return createStatus(taskUsage);
+    }
+
+    private SessionStatus createStatus(GrantRequest usage) {
         return new SessionStatus(
                 descriptor.id(),
                 descriptor.taskName(),
                 descriptor.userId(),
                 descriptor.processId(),
-                files.size(),
-                writtenBytes,
-                storedBytes);
+                (int) Math.min(Integer.MAX_VALUE, files.size() + usage.fileCount()),
+                writtenBytes.plus(Tier.LOCAL_MEMORY, usage.writtenBytes()),
+                storedBytes.plus(Tier.LOCAL_MEMORY, Math.min(usage.storedBytes(), grantedBytes)));
     }
 
     public LogRecord toRecord() {

@@ -9,6 +9,7 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.SessionId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +33,7 @@ public final class SessionTable {
     private final Consumer<OwnedFile> fileReleaser;
     private final Map<SessionId, Session> sessions = new LinkedHashMap<>();
     private final Map<Integer, ByteCounter> memoryByUser = new HashMap<>();
+    private final List<Consumer<Session>> endListeners = new ArrayList<>();
     private long nextNumber;
     private long lastDetachedCheckNanos;
     private long lastAttachedCheckNanos;
@@ -99,6 +101,11 @@ public final class SessionTable {
         context.appendRecord(new LogRecord.SessionClosed(session.getNumber()));
         session.getFiles().values().forEach(fileReleaser);
         session.getFiles().clear();
+        endListeners.forEach(listener -> listener.accept(session));
+    }
+
+    public void addEndListener(Consumer<Session> listener) {
+        endListeners.add(listener);
     }
 
     public int reapSessions(Predicate<Session> predicate, String reason) {
@@ -107,7 +114,7 @@ public final class SessionTable {
             context.metrics.increment(Metric.REAPED_SESSIONS_TOTAL);
             context.environment
                     .eventLog()
-                    .info("Freeing " + session.getStoredBytes().getTotal() + " bytes of task "
+                    .info("Freeing " + session.getStatus().storedBytes().getTotal() + " bytes of task "
                             + session.getDescriptor().taskName() + ": " + reason);
             close(session);
         }

@@ -32,6 +32,16 @@ public final class TotalQuota {
                 : null;
     }
 
+    /** Returns the bytes that the quotas leave to {@code session}. */
+    public long getRoomBytes(Session session) {
+        long userQuotaBytes = context.settings.getUserTotalQuotaBytes();
+        return Math.min(
+                context.settings.getSessionTotalQuotaBytes() - getTotalBytes(session),
+                userQuotaBytes == Long.MAX_VALUE
+                        ? userQuotaBytes
+                        : userQuotaBytes - sumUserBytes(session.getDescriptor().userId()));
+    }
+
     private long sumUserBytes(int userId) {
         return sessions.getSessions().stream()
                 .filter(session -> session.getDescriptor().userId() == userId)
@@ -40,7 +50,7 @@ public final class TotalQuota {
     }
 
     private static long getTotalBytes(Session session) {
-        return session.getStoredBytes().getTotal() + session.getAppendingBytes().get();
+        return session.getStoredBytes().getTotal() + session.getAppendingBytes().get() + session.getGrantedBytes();
     }
 
     private static Failure createRefusal(String subject, String setting, long quotaBytes) {

@@ -1,0 +1,195 @@
+package io.spongepool.client;
+
+import static io.spongepool.client.LocalSegment.PAGE_BYTES;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32;
+
+/**
+ * The bytes of a spill file that are in the task's own segments, and a checksum of each page of them. The checksums are
+ * in the heap, so whole pages move between the caller's array and the kernel without a copy. Thread-safe.
+ */
+final class LocalFile {
+    /** Bytes that are still in the CPU's cache after a system call. */
+    private static final int MAX_CALL_BYTES = 128 << 10;
+
+    /** Each extent is at least this part of the file, so that interleaved writers do not fragment each other. */
+    private static final int MIN_EXTENT_DIVISOR = 8;
+
+    private static final int MAX_EXTENT_BYTES = 4 << 20;
+
+    /** The written and the buffered bytes. */
+    final AtomicLong acceptedBytes = new AtomicLong();
+
+    /** The heap that the file's streams are charged, or -1 once it is deleted. Guarded by the store's monitor. */
+    long bufferBytes;
+
+    private final LocalStore store;
+
+    /** This and the next fields do not change between {@link #finishWriting} and the end of the last read. */
+    private final List<LocalExtent> extents = new ArrayList<>(1);
+
+    private int[] checksums = {};
+    private volatile long length;
+    private boolean counted;
+    private boolean deleted;
+
+    LocalFile(LocalStore store) {
+        this.store = store;
+    }
+
+    long getLength() {
+        return length;
+    }
+
+    /**
+     * Appends a prefix of the range and returns its length, which is short if the grant is used up or the disk fails.
+     *
+     * @param crc covers the bytes of the last page, if that is partial
+     * @param last whether the file ends with this range
+     */
+    synchronized int appendBytes(byte[] source, int offset, int count, CRC32 crc, boolean last) {
+        long startPosition = length;
+        long endPosition = startPosition + count;
+        while (length < endPosition && !deleted && (length < getCapacity() || addExtent(endPosition, last))) {
+            LocalExtent extent = extents.get(extents.size() - 1);
+            int index = offset + (int) (length - startPosition);
+            int callBytes = (int) Math.min(MAX_CALL_BYTES, Math.min(endPosition, extent.getEndPosition()) - length);
+            try {
+                extent.segment.writeBytes(extent.getSegmentOffset(length), source, index, callBytes);
+            } catch (IOException e) {
+                store.recordFailure(extent.segment);
+                break;
+            }
+            addChecksums(source, index, callBytes, crc);
+            store.recordWrite(callBytes);
+        }
+        return (int) (length - startPosition);
+    }
+
+    /** Frees the pages that were allocated in advance. {@code whole} says that the node has no part of the file. */
+    synchronized void finishWriting(boolean whole) {
+        if (deleted || extents.isEmpty()) {
+            return;
+        }
+        LocalExtent extent = extents.get(extents.size() - 1);
+        int pageCount = countPages(length - extent.position);
+        if (pageCount < extent.pageCount) {
+            store.trimExtent(extent, pageCount);
+        }
+        if (whole) {
+            counted = true;
+            store.fileCount.incrementAndGet();
+        }
+    }
+
+    /**
+     * Reads and verifies whole pages, or up to the end, of a finished file. After a failure the range is zero. A delete
+     * lets other files reuse the pages, so the caller checks for that afterwards.
+     */
+    void readPages(long position, byte[] target, int offset, int count, CRC32 crc) throws IOException {
+        try {
+            for (int readCount = 0; readCount < count; ) {
+                long callPosition = position + readCount;
+                LocalExtent extent = findExtent(callPosition);
+                int callBytes = (int)
+                        Math.min(Math.min(MAX_CALL_BYTES, count - readCount), extent.getEndPosition() - callPosition);
+                if (callBytes <= 0) {
+                    throw new IOException("The pages were freed");
+                }
+                extent.segment.readBytes(extent.getSegmentOffset(callPosition), target, offset + readCount, callBytes);
+                verifyPages(callPosition, target, offset + readCount, callBytes, crc);
+                readCount += callBytes;
+            }
+        } catch (IOException e) {
+            Arrays.fill(target, offset, offset + count, (byte) 0);
+            throw e;
+        }
+    }
+
+    /** Waits for a write in progress and frees the pages. Returns whether the store has shrunk. Call it once. */
+    synchronized boolean delete() {
+        deleted = true;
+        store.releaseBuffers(this);
+        store.storedBytes.addAndGet(-length);
+        store.fileCount.addAndGet(counted ? -1 : 0);
+        boolean shrunk = false;
+        for (LocalExtent extent : extents) {
+            shrunk |= extent.pageCount > 0 && store.trimExtent(extent, 0);
+        }
+        return shrunk;
+    }
+
+    private long getCapacity() {
+        return extents.isEmpty() ? 0 : extents.get(extents.size() - 1).getEndPosition();
+    }
+
+    private boolean addExtent(long endPosition, boolean last) {
+        long bytes = Math.min(MAX_EXTENT_BYTES, Math.max(endPosition - length, last ? 0 : length / MIN_EXTENT_DIVISOR));
+        LocalExtent extent = store.allocateExtent(length, countPages(bytes), last);
+        if (extent == null) {
+            return false;
+        }
+        LocalExtent previous = extents.isEmpty() ? null : extents.get(extents.size() - 1);
+        if (previous != null
+                && previous.segment.equals(extent.segment)
+                && previous.startPage + previous.pageCount == extent.startPage) {
+            previous.pageCount += extent.pageCount;
+        } else {
+            extents.add(extent);
+        }
+        int pageCount = countPages(getCapacity());
+        if (pageCount > checksums.length) {
+            checksums = Arrays.copyOf(checksums, Math.max(pageCount, checksums.length + checksums.length / 4));
+        }
+        return true;
+    }
+
+    private void addChecksums(byte[] source, int offset, int count, CRC32 crc) {
+        long position = length;
+        for (int index = offset, endIndex = offset + count; index < endIndex; ) {
+            int pageOffset = (int) (position % PAGE_BYTES);
+            int partBytes = Math.min(endIndex - index, PAGE_BYTES - pageOffset);
+            if (pageOffset == 0) {
+                crc.reset();
+            }
+            crc.update(source, index, partBytes);
+            checksums[(int) (position / PAGE_BYTES)] = (int) crc.getValue();
+            index += partBytes;
+            position += partBytes;
+        }
+        length = position;
+    }
+
+    private void verifyPages(long position, byte[] bytes, int offset, int count, CRC32 crc) throws IOException {
+        int page = (int) (position / PAGE_BYTES);
+        for (int index = 0; index < count; index += PAGE_BYTES, page++) {
+            crc.reset();
+            crc.update(bytes, offset + index, Math.min(PAGE_BYTES, count - index));
+            if ((int) crc.getValue() != checksums[page]) {
+                throw new IOException("Checksum mismatch at position " + (position + index));
+            }
+        }
+    }
+
+    private LocalExtent findExtent(long position) {
+        int low = 0;
+        for (int high = extents.size() - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (extents.get(middle).position <= position) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return extents.get(low);
+    }
+
+    private static int countPages(long bytes) {
+        return (int) ((bytes + PAGE_BYTES - 1) / PAGE_BYTES);
+    }
+}

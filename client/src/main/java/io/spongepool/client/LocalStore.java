@@ -1,0 +1,296 @@
+package io.spongepool.client;
+
+import static io.spongepool.client.LocalSegment.PAGE_BYTES;
+
+import io.spongepool.protocol.InitialGrant;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Allocates a session's segment files and their pages within the node's grant. Thread-safe. The methods that are not
+ * synchronized never wait for a disk. See journal/short-circuit.md.
+ *
+ * <p>This class and the others that a small spill needs use no lambdas and few types, because a new JVM has to load them.
+ */
+final class LocalStore {
+    private static final long MIN_SEGMENT_BYTES = 16 << 20;
+    private static final long MAX_SEGMENT_BYTES = 1 << 30;
+
+    /** An only segment of up to this length stays when it is empty, for the next small file. */
+    private static final long MAX_SPARE_BYTES = 1 << 20;
+
+    /** Up to this count, a thread creates a segment and does not write to one that another thread is using. */
+    private static final int MAX_EXCLUSIVE_SEGMENTS = 64;
+
+    private static final long WRITER_IDLE_NANOS = 20_000_000;
+    private static final long FAILURE_BACKOFF_NANOS = 1_000_000_000;
+
+    /** How far a request for a grant is ahead of the allocated bytes. */
+    private static final long MIN_GRANT_STEP_BYTES = 8 << 20;
+
+    private static final long MAX_GRANT_STEP_BYTES = 256 << 20;
+
+    /** Each page has a checksum of 4 bytes in the heap, so this limits those to 1/16 of it. */
+    private static final int MAX_BYTES_PER_HEAP_BYTE = 64;
+
+    /** The heap that is left for the buffers of all streams of this JVM. */
+    private static final AtomicLong FREE_BUFFER_BYTES =
+            new AtomicLong(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8));
+
+    final AtomicLong storedBytes = new AtomicLong();
+    final AtomicLong fileCount = new AtomicLong();
+
+    private final Path socket;
+    private final String namePrefix;
+    private final long initialBytes;
+    private final AtomicLong writtenBytes = new AtomicLong();
+    private final List<LocalSegment> segments = new ArrayList<>();
+    private volatile long limitBytes;
+    private volatile long maxBytes;
+    private volatile long allocatedBytes;
+    private volatile long failureNanos = System.nanoTime() - FAILURE_BACKOFF_NANOS;
+    private volatile boolean closed;
+    private long bufferBytes;
+    private int segmentNumber;
+
+    LocalStore(Path socket, String namePrefix) {
+        this.socket = socket;
+        this.namePrefix = namePrefix;
+        InitialGrant grant = InitialGrant.readFile(socket);
+        initialBytes = grant.bytes();
+        limitBytes = initialBytes;
+        maxBytes = grant.directories().isEmpty()
+                ? Math.min(initialBytes, InitialGrant.MAX_TEMPORARY_BYTES)
+                : Math.min(Runtime.getRuntime().maxMemory(), 1L << 40) * MAX_BYTES_PER_HEAP_BYTE;
+    }
+
+    long getLimitBytes() {
+        return Math.min(limitBytes, maxBytes);
+    }
+
+    void setLimitBytes(long bytes) {
+        limitBytes = bytes;
+    }
+
+    long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    long getWrittenBytes() {
+        return writtenBytes.get();
+    }
+
+    void recordWrite(long bytes) {
+        writtenBytes.addAndGet(bytes);
+        storedBytes.addAndGet(bytes);
+    }
+
+    /** Leaves the disks alone for a while. {@code segment} takes no more bytes. */
+    void recordFailure(@Nullable LocalSegment segment) {
+        failureNanos = System.nanoTime();
+        if (segment != null) {
+            segment.failed = true;
+        }
+    }
+
+    /** Returns whether a larger grant would be of use. */
+    boolean canGrow() {
+        return limitBytes < maxBytes && !isSuspended();
+    }
+
+    /** Returns whether a large file could grow under a grant of {@code grantedBytes} of which {@code usedBytes} are used. */
+    boolean hasRoom(long usedBytes, long grantedBytes) {
+        return grantedBytes - getSmallFileReserveBytes() - usedBytes >= PAGE_BYTES;
+    }
+
+    boolean isGrantRunningOut() {
+        return limitBytes - allocatedBytes < (allocatedBytes < initialBytes ? initialBytes : getGrantStepBytes()) / 2
+                && canGrow();
+    }
+
+    /** Returns the grant to ask for. A task that is not {@code writing} keeps room only for small files. */
+    long computeRequestedBytes(boolean writing) {
+        boolean growing = writing && allocatedBytes >= initialBytes / 2 && !isSuspended();
+        long stepBytes = growing ? getGrantStepBytes() : getSmallFileReserveBytes();
+        return Math.min(maxBytes, Math.max(initialBytes, allocatedBytes + stepBytes));
+    }
+
+    /**
+     * Returns between one and {@code maxPageCount} pages for the bytes at {@code position}, or null if the grant is used
+     * up or the disks fail. Only a {@code small} file may take the end of the grant.
+     */
+    synchronized @Nullable LocalExtent allocateExtent(long position, int maxPageCount, boolean small) {
+        if (isSuspended()) {
+            return null;
+        }
+        long reserveBytes = small ? 0 : getSmallFileReserveBytes();
+        long growthPageCount = (getLimitBytes() - reserveBytes - allocatedBytes) / PAGE_BYTES;
+        LocalSegment segment = findSegment(growthPageCount > 0, segments.size() < MAX_EXCLUSIVE_SEGMENTS);
+        if (segment == null) {
+            segment = growthPageCount > 0 ? createSegment() : findSegment(false, false);
+        }
+        if (segment == null) {
+            return null;
+        }
+        int startPage = segment.findFreePage();
+        int oldPageCount = segment.pageCount;
+        // A temporary directory has lowered the limit since the first computation.
+        growthPageCount = Math.max(1, Math.min(growthPageCount, (maxBytes - allocatedBytes) / PAGE_BYTES));
+        int pageCount = segment.allocatePages(
+                startPage, startPage < oldPageCount ? maxPageCount : (int) Math.min(maxPageCount, growthPageCount));
+        allocatedBytes = allocatedBytes + (long) (segment.pageCount - oldPageCount) * PAGE_BYTES;
+        segment.writerThreadId = Thread.currentThread().getId();
+        segment.allocationNanos = System.nanoTime();
+        return new LocalExtent(segment, startPage, pageCount, position);
+    }
+
+    /** Frees the pages of {@code extent} after the first {@code keptPageCount}. Returns whether a segment was deleted. */
+    boolean trimExtent(LocalExtent extent, int keptPageCount) {
+        LocalSegment segment = extent.segment;
+        synchronized (this) {
+            segment.freePages(extent.startPage + keptPageCount, extent.pageCount - keptPageCount);
+            extent.pageCount = keptPageCount;
+            long segmentBytes = (long) segment.pageCount * PAGE_BYTES;
+            boolean spare = segments.size() == 1 && segmentBytes <= MAX_SPARE_BYTES && !segment.failed;
+            if (segment.usedPageCount > 0 || spare || !segments.remove(segment)) {
+                return false;
+            }
+            allocatedBytes = allocatedBytes - segmentBytes;
+        }
+        segment.delete();
+        return true;
+    }
+
+    /**
+     * Changes a stream's charge for its buffer from {@code oldBytes} toward {@code preferredBytes}, and returns the new
+     * charge: a power of two of at least a page, or 0. A stream gets 1/32 of what is free, so that any number converge on
+     * equal shares.
+     */
+    synchronized int resizeBuffer(LocalFile file, int oldBytes, int preferredBytes) {
+        if (closed || file.bufferBytes < 0) {
+            return 0;
+        }
+        long freeBytes = FREE_BUFFER_BYTES.get() + oldBytes;
+        int bytes = preferredBytes == 0 || freeBytes < PAGE_BYTES
+                ? 0
+                : Integer.highestOneBit((int) Math.max(PAGE_BYTES, Math.min(preferredBytes, freeBytes / 32)));
+        chargeBuffers(file, bytes - oldBytes);
+        return bytes;
+    }
+
+    /** Releases the charges of a deleted file's streams, which need not be closed. */
+    synchronized void releaseBuffers(LocalFile file) {
+        if (!closed) {
+            chargeBuffers(file, -file.bufferBytes);
+        }
+        file.bufferBytes = -1;
+    }
+
+    /** Deletes all segments. Idempotent. */
+    synchronized void close() {
+        closed = true;
+        FREE_BUFFER_BYTES.addAndGet(bufferBytes);
+        bufferBytes = 0;
+        for (LocalSegment segment : segments) {
+            segment.delete();
+        }
+        segments.clear();
+        allocatedBytes = 0;
+    }
+
+    private boolean isSuspended() {
+        return closed || System.nanoTime() - failureNanos < FAILURE_BACKOFF_NANOS;
+    }
+
+    private long getGrantStepBytes() {
+        return Math.max(MIN_GRANT_STEP_BYTES, Math.min(MAX_GRANT_STEP_BYTES, 2 * allocatedBytes));
+    }
+
+    private long getSmallFileReserveBytes() {
+        return Math.min(initialBytes, maxBytes) / 8;
+    }
+
+    private void chargeBuffers(LocalFile file, long bytes) {
+        file.bufferBytes += bytes;
+        bufferBytes += bytes;
+        FREE_BUFFER_BYTES.addAndGet(-bytes);
+    }
+
+    /** Returns a segment with free pages, or else one that can grow if {@code mayGrow}. */
+    private @Nullable LocalSegment findSegment(boolean mayGrow, boolean exclusive) {
+        long threadId = Thread.currentThread().getId();
+        long nowNanos = System.nanoTime();
+        LocalSegment growable = null;
+        for (int index = 0; index < segments.size(); index++) {
+            LocalSegment segment = segments.get(index);
+            boolean busy = segment.writerThreadId != threadId && nowNanos - segment.allocationNanos < WRITER_IDLE_NANOS;
+            if (segment.failed || (exclusive && busy)) {
+                continue;
+            }
+            if (segment.usedPageCount < segment.pageCount) {
+                return segment;
+            }
+            if (mayGrow
+                    && segment.pageCount < segment.maxPageCount
+                    && (growable == null || segment.writerThreadId == threadId)) {
+                growable = segment;
+            }
+        }
+        return growable;
+    }
+
+    /** Uses the node's directories in turn. Segments grow with the spill, which keeps their descriptors few. */
+    private @Nullable LocalSegment createSegment() {
+        int pageCount =
+                (int) (Math.max(MIN_SEGMENT_BYTES, Math.min(MAX_SEGMENT_BYTES, allocatedBytes / 8)) / PAGE_BYTES);
+        String name = namePrefix + "-" + segmentNumber++;
+        // The node withdraws the directories of failed and full disks.
+        List<String> directories = InitialGrant.readFile(socket).directories();
+        for (int count = 0; count < directories.size(); count++) {
+            String directory =
+                    directories.get(Math.floorMod(namePrefix.hashCode() + segmentNumber + count, directories.size()));
+            if (tryAddSegment(new File(directory, name), pageCount, true)) {
+                return segments.get(segments.size() - 1);
+            }
+        }
+        // Others can list this directory, so the name must not have the secret.
+        String temporaryName =
+                "spongepool-" + Integer.toHexString(name.hashCode()) + Long.toHexString(System.nanoTime());
+        if (allocatedBytes < InitialGrant.MAX_TEMPORARY_BYTES && tryAddTemporarySegment(temporaryName, pageCount)) {
+            maxBytes = Math.min(maxBytes, InitialGrant.MAX_TEMPORARY_BYTES);
+            return segments.get(segments.size() - 1);
+        }
+        recordFailure(null);
+        return null;
+    }
+
+    /** Creates the file in a private directory, so that no other user can open it before it is unlinked. */
+    private boolean tryAddTemporarySegment(String name, int pageCount) {
+        File directory = new File(System.getProperty("java.io.tmpdir"), name);
+        if (!directory.mkdir()) {
+            return false;
+        }
+        try {
+            return directory.setExecutable(false, false)
+                    && directory.setExecutable(true, true)
+                    && directory.list().length == 0
+                    && tryAddSegment(new File(directory, "segment"), pageCount, false);
+        } finally {
+            directory.delete();
+        }
+    }
+
+    private boolean tryAddSegment(File path, int pageCount, boolean shared) {
+        try {
+            segments.add(new LocalSegment(path, pageCount, shared));
+            return true;
+        } catch (IOException e) {
+            return false; // As in a container that does not mount the directory.
+        }
+    }
+}

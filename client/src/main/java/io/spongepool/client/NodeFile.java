@@ -1,0 +1,134 @@
+package io.spongepool.client;
+
+import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolLimits;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes of a spill file that the node stores, which follow those that the task stores itself. Thread-safe. */
+final class NodeFile {
+    final NodeSession session;
+    final long id;
+
+    /** The position of the first byte in the spill file. */
+    final long startPosition;
+
+    /** The stored length, checksums included. */
+    final AtomicLong endOffset = new AtomicLong();
+
+    /** The streams in use. This and the next fields change under the memory's lock. */
+    final Set<BufferHolder> holders = new HashSet<>(2);
+
+    volatile boolean deleted;
+
+    /** Whether the node may know the file. */
+    boolean submitted;
+
+    /** The checksum of the partial block at the acknowledged length. */
+    int tailChecksum;
+
+    /** Whether the file is sealed and has had no reader. */
+    private boolean unread;
+
+    NodeFile(NodeSession session, long id, long startPosition) {
+        this.session = session;
+        this.id = id;
+        this.startPosition = startPosition;
+    }
+
+    NodeOutputStream openOutputStream(@Nullable OutputStream overflow) throws IOException {
+        session.lock.lock();
+        try {
+            checkUsable();
+            AppendPipeline pipeline = new AppendPipeline(this, overflow);
+            session.memory.addHolder(pipeline);
+            return new NodeOutputStream(pipeline);
+        } finally {
+            session.lock.unlock();
+        }
+    }
+
+    NodeInputStream openInputStream() throws IOException {
+        session.lock.lock();
+        try {
+            checkUsable();
+            setUnread(false);
+            return new NodeInputStream(new ReadPipeline(this));
+        } finally {
+            session.lock.unlock();
+        }
+    }
+
+    long getLength() {
+        return BlockFormat.toPosition(endOffset.get());
+    }
+
+    /** Frees the file without waiting for the node. */
+    void delete() {
+        List<BufferHolder> streams;
+        session.lock.lock();
+        try {
+            if (!isUsable()) {
+                return;
+            }
+            deleted = true;
+            setUnread(false);
+            streams = new ArrayList<>(holders);
+            if (!streams.isEmpty()) {
+                session.connection.signalProgress();
+            }
+            if (submitted) {
+                session.refusalExpiryNanos = System.nanoTime();
+                Request request = new Request(MessageType.DELETE);
+                request.fileId = id;
+                session.connection.submitRequest(request);
+                if (getLength() > ProtocolLimits.MAX_TRANSFER_BYTES) {
+                    session.connection.sendNow();
+                } else {
+                    session.connection.sendBatch();
+                }
+            }
+        } finally {
+            session.lock.unlock();
+        }
+        for (BufferHolder stream : streams) {
+            stream.releaseResources();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "spill file " + id;
+    }
+
+    void finishWriting() {
+        session.lock.lock();
+        try {
+            setUnread(!deleted);
+        } finally {
+            session.lock.unlock();
+        }
+    }
+
+    boolean isUsable() {
+        return !deleted && session.connection.isUsable();
+    }
+
+    void checkUsable() throws IOException {
+        session.connection.checkUsable();
+        if (deleted) {
+            throw new IOException("Cannot use " + this + ": it is deleted");
+        }
+    }
+
+    private void setUnread(boolean value) {
+        session.unreadFileCount += (value ? 1 : 0) - (unread ? 1 : 0);
+        unread = value;
+    }
+}

@@ -1,0 +1,390 @@
+package io.spongepool.client;
+
+import io.spongepool.protocol.ErrorCode;
+import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.ProtocolLimits;
+import io.spongepool.protocol.SessionId;
+import io.spongepool.protocol.SessionReply;
+import io.spongepool.protocol.SessionRequest;
+import io.spongepool.protocol.TierBytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** A session as its node knows it: the connection, and the buffers of the bytes that pass through the node. Thread-safe. */
+final class NodeSession {
+    static final String CLOSED_MESSAGE = "The spill session is closed";
+
+    private static final int REATTACH_TIMEOUT_MILLIS = 60_000;
+    private static final long OPEN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(NodeConnection.OPEN_TIMEOUT_MILLIS);
+    private static final int MIN_APPEND_WINDOW_BYTES = 2 << 20;
+
+    /** Bounds the threads of closed sessions that wait for a hung node. */
+    private static final Semaphore LATE_REPORTS = new Semaphore(16);
+
+    /** The fields that change are guarded by {@link #lock}, which all sessions of {@link #memory} share. */
+    final ClientMemory memory;
+
+    final ReentrantLock lock;
+    final NodeConnection connection;
+    final BlockFormat blockFormat;
+    final SharedSegmentPool appendPool;
+    final SharedSegmentPool readPool;
+    final GrantRequester grants;
+    final ReadAheadQueue readAhead = new ReadAheadQueue();
+    long acknowledgedBytes;
+    long transferredBytes;
+    int pendingAppendBytes;
+
+    /** The capacity of the session's buffers that are not in shared memory. */
+    int privateBytes;
+
+    /** The sealed files that have had no reader yet. */
+    int unreadFileCount;
+
+    /** The length of the last call that read a file's first bytes. */
+    int firstCallBytes;
+
+    /** The node's refusal of the last append, if any, and the time up to which it is taken to hold for the next. */
+    @Nullable
+    RequestFailure refusal;
+
+    long refusalExpiryNanos;
+
+    private final LocalStore store;
+    private final ByteBuffer identity;
+    private TierBytes storedBytes = TierBytes.ZERO;
+    private @Nullable AppendPipeline lastWriter;
+    private long lastWriterBytes;
+    private @Nullable Executor executor;
+    private volatile boolean registered;
+    private boolean registrationOverdue;
+    private boolean waitsForNode;
+    private boolean closed;
+
+    NodeSession(SpillSession session, ClientMemory memory) {
+        this.memory = memory;
+        lock = memory.lock;
+        store = session.store;
+        ByteBuffer random = session.randomBytes.duplicate();
+        SessionId id = new SessionId(random.getLong(), random.getLong());
+        String containerId = Objects.toString(System.getenv("CONTAINER_ID"), "");
+        identity = new SessionRequest(id, random.getLong(), random.getLong(), session.taskName, containerId).encode();
+        blockFormat = new BlockFormat(id);
+        connection = new NodeConnection(session.socket, lock);
+        appendPool = new SharedSegmentPool(this, true);
+        readPool = new SharedSegmentPool(this, false);
+        grants = new GrantRequester(session, connection);
+    }
+
+    /** Opens the session on the node, or throws after 5 seconds. */
+    void registerAndWait() throws IOException {
+        lock.lock();
+        try {
+            waitsForNode = true;
+            connection.start();
+            connection.awaitReply(new AttachRequest());
+            connection.checkUsable();
+            enableReattachment();
+        } catch (IOException e) {
+            connection.terminate(new RequestFailure(null, e.toString()));
+            if (connection.hasAbandonedRequests()) {
+                // A frozen node opens the session when it resumes.
+                DeferredCloser.closeLater(connection.socket, identity);
+            }
+            throw e;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Starts to open the session on the node, and repeats that while the node is down. */
+    void registerInBackground() {
+        lock.lock();
+        try {
+            if (!closed) {
+                enableReattachment();
+                connection.submitRequest(new AttachRequest());
+                connection.start();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Needs no lock. */
+    boolean isRegistered() {
+        return registered;
+    }
+
+    /**
+     * Waits until the node has opened the session. If {@code optional}, it returns false where it would throw, and after
+     * 5 seconds; later calls then return at once.
+     */
+    boolean awaitRegistration(boolean optional) throws IOException {
+        if (registered) {
+            return true;
+        }
+        lock.lock();
+        try {
+            long startNanos = System.nanoTime();
+            while (!registered) {
+                if (closed) {
+                    throw new IOException(CLOSED_MESSAGE);
+                }
+                if (optional && (registrationOverdue || !connection.isUsable())) {
+                    return false;
+                }
+                connection.awaitProgress();
+                registrationOverdue |= System.nanoTime() - startNanos >= OPEN_TIMEOUT_NANOS;
+            }
+            return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Tells the node of a session that has ended before its registration. Blocks for up to 5 seconds. */
+    void reportClosedSession() {
+        if (LATE_REPORTS.tryAcquire()) {
+            try {
+                registerInBackground();
+                awaitRegistration(true);
+            } catch (IOException e) {
+                // Only the node's metrics lack the session.
+            } finally {
+                LATE_REPORTS.release();
+                close();
+            }
+        }
+    }
+
+    /** Returns the acknowledged bytes by tier, after a round trip if there are any and the node is up. */
+    TierBytes fetchWrittenBytes() {
+        lock.lock();
+        try {
+            if (transferredBytes > 0 && !closed) {
+                fetchStoredBytes(MessageType.GET_STATISTICS, Long.MAX_VALUE);
+            }
+            return computeWrittenBytes();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    long getBlockedNanos() {
+        lock.lock();
+        try {
+            return connection.getBlockedNanos();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Ends the session, and does not wait for a node that has had no part in it. Call it once. */
+    void close() {
+        lock.lock();
+        try {
+            closed = true;
+            if (registered) {
+                grants.submitFinalUsage();
+            }
+            if (!waitsForNode
+                    && transferredBytes == 0
+                    && memory.listHolders(this).isEmpty()) {
+                closeInBackground();
+                return;
+            }
+            if (!fetchStoredBytes(MessageType.CLOSE_SESSION, OPEN_TIMEOUT_NANOS)) {
+                DeferredCloser.closeLater(connection.socket, identity);
+            }
+            terminateConnection();
+        } finally {
+            lock.unlock();
+        }
+        releaseBuffers();
+        connection.awaitTermination();
+    }
+
+    /** Queues an append or a read. */
+    void submitTransfer(Request request) {
+        transferredBytes += request.length;
+        connection.submitRequest(request);
+    }
+
+    /** Returns whether a writer must wait for replies before it takes another buffer. */
+    boolean isAppendWindowFull() {
+        // A deep window covers thread wake-ups, but a short spill does not repay the page faults of its memory.
+        long windowBytes = Math.max(MIN_APPEND_WINDOW_BYTES, transferredBytes / 8);
+        int sharedBytes = appendPool.getLimitedBytes();
+        if (sharedBytes >= MIN_APPEND_WINDOW_BYTES) {
+            // Waiting for shared memory is faster than using the stream.
+            windowBytes = Math.min(windowBytes, sharedBytes - ProtocolLimits.SEGMENT_BYTES / 2);
+        }
+        return pendingAppendBytes >= Math.min(windowBytes, ProtocolLimits.WINDOW_BYTES)
+                || (pendingAppendBytes > 0 && memory.pendingAppendBytes >= memory.limitBytes / 4);
+    }
+
+    /**
+     * Returns the share of {@code writer}, which has just filled {@code filledBytes}, for its next buffer. It grows
+     * while the session's other writers are idle.
+     */
+    int getWriterShareBytes(AppendPipeline writer, int filledBytes) {
+        lastWriterBytes = writer.equals(lastWriter) ? lastWriterBytes + filledBytes : 0;
+        lastWriter = writer;
+        return (int)
+                Math.max(memory.getShareBytes(0), Math.min(ProtocolLimits.MAX_TRANSFER_BYTES, lastWriterBytes / 4));
+    }
+
+    /** Runs {@code task} on the session's own thread, which exists only while it has work. Hold the lock. */
+    void executeInBackground(Runnable task) {
+        if (executor == null) {
+            executor = DeferredCloser.createExecutor("spongepool-overflow");
+        }
+        executor.execute(task);
+    }
+
+    private void enableReattachment() {
+        connection.setTimeoutMillis(REATTACH_TIMEOUT_MILLIS);
+        connection.enableReattachment(new ConnectionListener());
+        memory.sessionCount++;
+    }
+
+    /** The connection stays until the node has answered, across its restarts. */
+    private void closeInBackground() {
+        if (!connection.hasSentRequests()) {
+            terminateConnection();
+            return;
+        }
+        connection.submitRequest(new Request(MessageType.CLOSE_SESSION) {
+            @Override
+            void onComplete() {
+                terminateConnection();
+            }
+        });
+        connection.sendNow();
+        connection.signalProgress();
+    }
+
+    private void terminateConnection() {
+        connection.terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, CLOSED_MESSAGE));
+    }
+
+    /** Call it without the lock, once the connection is terminated. */
+    private void releaseBuffers() {
+        List<BufferHolder> streams;
+        lock.lock();
+        try {
+            streams = memory.listHolders(this);
+        } finally {
+            lock.unlock();
+        }
+        for (BufferHolder stream : streams) {
+            stream.releaseResources();
+        }
+        lock.lock();
+        try {
+            memory.freeSpareSegments(0);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Sends a request of {@code type}, and returns whether it succeeded. Does not wait for a node that is down. */
+    private boolean fetchStoredBytes(MessageType type, long timeoutNanos) {
+        try {
+            Request request = new Request(type);
+            connection.submitRequest(request);
+            long startNanos = System.nanoTime();
+            // The first loss may be that of an earlier process, so one reconnection is tried.
+            int maxLossCount = connection.getLossCount() + 1;
+            while (!request.complete
+                    && connection.getLossCount() <= maxLossCount
+                    && System.nanoTime() - startNanos < timeoutNanos) {
+                connection.awaitProgress();
+            }
+            if (!request.complete || request.failure != null) {
+                return false;
+            }
+            storedBytes = SessionReply.decode(request.replyBody).writtenBytes();
+            return true;
+        } catch (IOException e) {
+            return false; // Calls that transfer data report the failure.
+        }
+    }
+
+    /** Scales the node's counts, which include checksums, so that they add up to the acknowledged payload. */
+    private TierBytes computeWrittenBytes() {
+        double scale = Math.min(1, (double) acknowledgedBytes / Math.max(1, storedBytes.getTotal()));
+        long[] bytes = {
+            storedBytes.localMemory(), storedBytes.remoteMemory(), storedBytes.localDisk(), storedBytes.remoteDisk()
+        };
+        long remainder = acknowledgedBytes;
+        int largestIndex = 0;
+        for (int index = 0; index < bytes.length; index++) {
+            bytes[index] = (long) (scale * (double) bytes[index]);
+            remainder -= bytes[index];
+            largestIndex = bytes[index] > bytes[largestIndex] ? index : largestIndex;
+        }
+        bytes[largestIndex] += remainder;
+        return new TierBytes(bytes[0], bytes[1], bytes[2], bytes[3]);
+    }
+
+    /** The first request on each transport. */
+    private final class AttachRequest extends Request {
+        AttachRequest() {
+            super(registered ? MessageType.ATTACH_SESSION : MessageType.OPEN_SESSION, identity);
+        }
+
+        @Override
+        void onComplete() {
+            if (failure == null) {
+                registered = true;
+                if (!closed) {
+                    grants.onAttached();
+                }
+            }
+        }
+    }
+
+    private final class ConnectionListener implements NodeConnection.Listener {
+        @Override
+        public void onDisconnect() {
+            appendPool.retireSegments();
+            readPool.retireSegments();
+        }
+
+        @Override
+        public Request createAttachRequest() {
+            return new AttachRequest();
+        }
+
+        @Override
+        public void onTick() {
+            memory.freeIdleSegments();
+            if (registered && !closed) {
+                grants.onTick();
+            }
+        }
+
+        @Override
+        public void onTerminated() {
+            if (registered) {
+                store.close();
+            }
+            lock.lock();
+            try {
+                memory.sessionCount--;
+            } finally {
+                lock.unlock();
+            }
+            releaseBuffers();
+        }
+    }
+}

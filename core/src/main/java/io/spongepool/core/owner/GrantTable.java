@@ -1,0 +1,177 @@
+package io.spongepool.core.owner;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.GrantService;
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.owner.session.SessionTable;
+import io.spongepool.core.owner.session.TotalQuota;
+import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.TaskBytes;
+import io.spongepool.core.status.Metric;
+import io.spongepool.protocol.GrantRequest;
+import io.spongepool.protocol.InitialGrant;
+import io.spongepool.protocol.SessionId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Grants the bytes that tasks write to their own files. Beyond a small initial grant, it grants only what the node would
+ * keep in local memory at once. Nothing is logged: clients report their usage again after a restart. See
+ * journal/short-circuit.md.
+ */
+final class GrantTable implements GrantService {
+    private static final long MAX_INITIAL_BYTES = 64 << 20;
+    private static final long MIN_STEP_BYTES = 1 << 20;
+
+    /** An initial grant is at most these parts of the pool and of the free disk space. */
+    private static final int POOL_DIVISOR = 8;
+
+    private static final int DISK_DIVISOR = 16;
+
+    /** A grant that is not used yet counts toward the quotas, so it is at most this part of each. */
+    private static final int QUOTA_DIVISOR = 32;
+
+    /** By default the kernel writes a page 30 to 35 s after it has become dirty. */
+    private static final long WRITE_BACK_NANOS = 35 * Durations.SECOND;
+
+    private final NodeContext context;
+    private final CoreSettings settings;
+    private final Capacity capacity;
+    private final SessionTable sessions;
+    private final TotalQuota quota;
+    private final Map<Session, Grant> grants = new LinkedHashMap<>();
+    private TaskBytes totalBytes = TaskBytes.ZERO;
+
+    GrantTable(NodeContext context, Capacity capacity, SessionTable sessions, TotalQuota quota) {
+        this.context = context;
+        this.settings = context.settings;
+        this.capacity = capacity;
+        this.sessions = sessions;
+        this.quota = quota;
+        sessions.addEndListener(this::removeGrant);
+    }
+
+    @Override
+    public long getInitialGrantBytes() {
+        // A limit on all sessions of a user holds only if each of them asks.
+        boolean userLimited =
+                Math.min(settings.getUserTotalQuotaBytes(), settings.getUserMemoryQuotaBytes()) < Long.MAX_VALUE;
+        return userLimited ? 0 : getGuaranteedBytes();
+    }
+
+    @Override
+    public void updateGrant(SessionId id, GrantRequest request, Callback<Long> callback) {
+        Session session = sessions.find(id);
+        if (session == null) {
+            callback.onFailure(SpillFrontend.createUnknownSessionFailure(id));
+            return;
+        }
+        Grant grant = grants.computeIfAbsent(session, unused -> new Grant());
+        long writtenBytes = request.writtenBytes() - session.getTaskUsage().writtenBytes();
+        if (writtenBytes > 0) {
+            context.metrics.add(Metric.SHORT_CIRCUIT_BYTES_TOTAL, writtenBytes);
+            context.metrics.add(Metric.APPENDED_BYTES_TOTAL, writtenBytes);
+            grant.lastWriteNanos = context.getNanos();
+        }
+        // The node cannot check the task's figure, so it believes no more than it could have granted.
+        grant.allocatedBytes =
+                Math.min(request.allocatedBytes(), Math.max(session.getGrantedBytes(), capacity.getPoolLimitBytes()));
+        session.setTaskUsage(request);
+        session.setExpectedBytes(request.expectedBytes());
+        applyGrant(session, grant);
+        grant.limitBytes = Math.min(request.requestedBytes(), computeMaxBytes(session, grant));
+        grant.guaranteed = grant.limitBytes <= Math.max(grant.allocatedBytes, getGuaranteedBytes());
+        applyGrant(session, grant);
+        callback.onSuccess(grant.limitBytes);
+    }
+
+    @Override
+    public List<SessionId> listSessionIds() {
+        return sessions.getSessions().stream()
+                .map(session -> session.getDescriptor().id())
+                .toList();
+    }
+
+    @Override
+    public void addSessionEndListener(Consumer<SessionId> listener) {
+        sessions.addEndListener(
+                session -> listener.accept(session.getDescriptor().id()));
+    }
+
+    void onTick() {
+        grants.forEach(this::applyGrant);
+    }
+
+    /** Returns what a session gets although large spills have filled the pool. Small spills may overfill it by a quarter. */
+    private long getGuaranteedBytes() {
+        long poolBytes = capacity.getPoolLimitBytes();
+        long bytes = Math.min(
+                poolBytes / POOL_DIVISOR,
+                Math.max(MIN_STEP_BYTES, (poolBytes + poolBytes / 4 - totalBytes.memoryBytes()) / 2));
+        bytes = Math.min(
+                bytes,
+                settings.hasDisks() ? capacity.getDiskFreeBytes() / DISK_DIVISOR : InitialGrant.MAX_TEMPORARY_BYTES);
+        bytes = Math.min(bytes, Math.min(MAX_INITIAL_BYTES, getSmallestQuotaBytes() / QUOTA_DIVISOR));
+        // Rounded, so that the published figure seldom changes.
+        return Math.min(settings.getShortCircuitBytes(), Long.highestOneBit(bytes));
+    }
+
+    private long computeMaxBytes(Session session, Grant grant) {
+        long roomBytes = capacity.getGrantableBytes();
+        long bytes = Math.max(grant.limitBytes, getGuaranteedBytes());
+        if (roomBytes >= MIN_STEP_BYTES) {
+            bytes = Math.max(bytes, grant.charge.memoryBytes() + roomBytes);
+        }
+        long quotaRoomBytes = Math.min(quota.getRoomBytes(session), session.getMemoryQuotaRoomBytes(settings));
+        bytes = Math.min(
+                bytes, session.getGrantedBytes() + Math.min(GrantRequest.MAX_VALUE, Math.max(0, quotaRoomBytes)));
+        bytes = Math.min(bytes, grant.allocatedBytes + getSmallestQuotaBytes() / QUOTA_DIVISOR);
+        return Math.min(bytes, settings.getShortCircuitBytes());
+    }
+
+    private long getSmallestQuotaBytes() {
+        return Math.min(
+                Math.min(settings.getSessionTotalQuotaBytes(), settings.getUserTotalQuotaBytes()),
+                Math.min(settings.getSessionMemoryQuotaBytes(), settings.getUserMemoryQuotaBytes()));
+    }
+
+    private void applyGrant(Session session, Grant grant) {
+        long grantedBytes = Math.max(grant.allocatedBytes, grant.limitBytes);
+        session.setGrantedBytes(grantedBytes);
+        // Most sessions never use their guaranteed bytes.
+        long memoryBytes = grant.guaranteed ? grant.allocatedBytes : grantedBytes;
+        boolean onDisk = context.getNanos() - grant.lastWriteNanos > WRITE_BACK_NANOS;
+        setCharge(
+                grant,
+                new TaskBytes(memoryBytes, grant.allocatedBytes, memoryBytes - (onDisk ? grant.allocatedBytes : 0)));
+    }
+
+    private void setCharge(Grant grant, TaskBytes charge) {
+        if (!charge.equals(grant.charge)) {
+            totalBytes = totalBytes.replace(grant.charge, charge);
+            grant.charge = charge;
+            capacity.setTaskBytes(totalBytes);
+        }
+    }
+
+    private void removeGrant(Session session) {
+        Grant grant = grants.remove(session);
+        if (grant != null) {
+            session.setGrantedBytes(0);
+            setCharge(grant, TaskBytes.ZERO);
+        }
+    }
+
+    private static final class Grant {
+        long limitBytes;
+        long allocatedBytes;
+        long lastWriteNanos = Durations.NEVER;
+        boolean guaranteed = true;
+        TaskBytes charge = TaskBytes.ZERO;
+    }
+}

@@ -1,0 +1,121 @@
+package io.spongepool.node.local;
+
+import io.spongepool.core.api.GrantService;
+import io.spongepool.node.os.FileModes;
+import io.spongepool.node.storage.TextFiles;
+import io.spongepool.protocol.InitialGrant;
+import io.spongepool.protocol.SessionId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the {@link InitialGrant} beside the socket current, and has the segment files of dead sessions removed. */
+public final class GrantPublisher implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GrantPublisher.class);
+    private static final long INTERVAL_MILLIS = 1000;
+    private static final long CHECK_WAIT_MILLIS = 500;
+
+    /** After this time, the files of an ended session are those of an unknown one. */
+    private static final long ENDED_SESSION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Path file;
+    private final GrantService grants;
+    private final Supplier<Map<String, String>> failedDirectories;
+    private final Executor core;
+    private final List<TaskDirectory> directories;
+
+    /** When each session has ended, by the prefix of its files. */
+    private final Map<String, Long> endedSessions = new ConcurrentHashMap<>();
+
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "spongepool-grants"));
+    private boolean closed;
+
+    /** Create it before the core starts, which ends the sessions that have died while the node was down. */
+    public GrantPublisher(
+            LocalSettings settings,
+            GrantService grants,
+            Supplier<Map<String, String>> failedDirectories,
+            Executor core) {
+        this.file = InitialGrant.getFile(settings.socket().toAbsolutePath()).toPath();
+        this.grants = grants;
+        this.failedDirectories = failedDirectories;
+        this.core = core;
+        directories = settings.diskDirectories().stream()
+                .map(directory -> new TaskDirectory(directory, settings))
+                .toList();
+        grants.addSessionEndListener(id -> endedSessions.put(formatPrefix(id), System.nanoTime()));
+    }
+
+    /** Publishes the first grant before it returns. Call it once the socket belongs to this node. */
+    public void start() {
+        publishGrant();
+        var unused = timer.scheduleWithFixedDelay(
+                this::publishGrant, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Removes the file, since the next node may be of a release that grants nothing. */
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        timer.shutdown();
+        Files.deleteIfExists(file);
+    }
+
+    private void publishGrant() {
+        Set<String> failed = failedDirectories.get().keySet();
+        Set<String> openSessions = CompletableFuture.supplyAsync(grants::listSessionIds, core).join().stream()
+                .map(GrantPublisher::formatPrefix)
+                .collect(Collectors.toSet());
+        CompletableFuture.allOf(directories.stream()
+                        .map(directory -> directory.startCheck(
+                                !failed.contains(String.valueOf(directory.path.getParent())),
+                                openSessions,
+                                endedSessions.keySet()))
+                        .toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, CHECK_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+        endedSessions.values().removeIf(endNanos -> System.nanoTime() - endNanos > ENDED_SESSION_NANOS);
+        List<String> paths = listBestDirectories();
+        long bytes = CompletableFuture.supplyAsync(grants::getInitialGrantBytes, core)
+                .join();
+        // Without a usable disk, the temporary directory is probably on a bad one too.
+        writeFile(new InitialGrant(paths.isEmpty() && !directories.isEmpty() ? 0 : bytes, paths));
+    }
+
+    private List<String> listBestDirectories() {
+        Map<TaskDirectory.State, List<String>> paths = directories.stream()
+                .collect(Collectors.groupingBy(
+                        TaskDirectory::getState,
+                        Collectors.mapping(directory -> directory.path.toString(), Collectors.toList())));
+        return paths.getOrDefault(
+                TaskDirectory.State.USABLE, paths.getOrDefault(TaskDirectory.State.NEARLY_FULL, List.of()));
+    }
+
+    private synchronized void writeFile(InitialGrant grant) {
+        try {
+            if (!closed) {
+                TextFiles.writeIfDifferent(file, grant.formatText(), FileModes.PUBLIC_READ);
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot write {}", file, e);
+        }
+    }
+
+    private static String formatPrefix(SessionId id) {
+        return InitialGrant.formatSegmentPrefix(id.high(), id.low());
+    }
+}

@@ -1,0 +1,38 @@
+package io.spongepool.node.os;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Operations on files that another user has created, and can replace with a link or a pipe at any time. */
+public final class ForeignFiles {
+    private static final int O_WRONLY = 1;
+    private static final int OTHER_WRITE = 02;
+
+    private ForeignFiles() {}
+
+    /** Deletes {@code file}. If it is a regular file that all may write, this frees its space although it is open. */
+    public static void truncateAndDelete(Path file) throws IOException {
+        int descriptor = Libc.open(
+                file.toString(), O_WRONLY | FileLockOwner.O_NOFOLLOW | FileLockOwner.O_NOCTTY_NONBLOCK_CLOEXEC, 0);
+        try {
+            Files.delete(file);
+            if (descriptor >= 0) {
+                Map<String, Object> attributes =
+                        Files.readAttributes(Path.of("/proc/self/fd/" + descriptor), "unix:mode,nlink");
+                // A file with another name may be someone else's. ftruncate fails for anything but a regular file.
+                if (((Integer) requireNonNull(attributes.get("mode")) & OTHER_WRITE) != 0
+                        && Integer.valueOf(0).equals(attributes.get("nlink"))) {
+                    Libc.ftruncate(descriptor, 0);
+                }
+            }
+        } finally {
+            if (descriptor >= 0) {
+                Libc.close(descriptor);
+            }
+        }
+    }
+}

@@ -1,0 +1,360 @@
+package io.spongepool.systemtests.client;
+
+import static io.spongepool.systemtests.client.TestFiles.MIB;
+import static io.spongepool.systemtests.client.TestFiles.generateBytes;
+import static io.spongepool.systemtests.client.TestFiles.verifyFile;
+import static io.spongepool.systemtests.client.TestFiles.writeFile;
+import static io.spongepool.systemtests.client.TestFiles.writeRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.spongepool.client.AdminClient;
+import io.spongepool.client.CapacityExceededException;
+import io.spongepool.client.DataUnavailableException;
+import io.spongepool.client.NodeUnavailableException;
+import io.spongepool.client.SpillFile;
+import io.spongepool.client.SpillInputStream;
+import io.spongepool.client.SpillOutputStream;
+import io.spongepool.client.SpillSession;
+import io.spongepool.node.cluster.ClusterBuilder;
+import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
+import io.spongepool.protocol.InitialGrant;
+import io.spongepool.systemtests.history.Prerequisites;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bytes that tasks write to their own files. The owner's pool has 64 MiB, so the initial grant is 8 MiB. */
+@Execution(ExecutionMode.CONCURRENT)
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ShortCircuitTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final int POOL_BYTES = 64 * MIB;
+
+    private @TempDir Path directory;
+    private LocalCluster cluster;
+    private LocalNode owner;
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        if (cluster != null) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void spillsSmallFilesWhileNodeIsHung() throws IOException {
+        startCluster(builder -> builder);
+        owner.pause();
+        try {
+            long startNanos = System.nanoTime();
+            for (int sessionIndex = 0; sessionIndex < 3; sessionIndex++) {
+                try (SpillSession session = openSession()) {
+                    for (int length : new int[] {0, 1, 4092, 300_000, MIB, 5 * MIB}) {
+                        verifyFile(writeFile(session, length, length), length, length);
+                    }
+                    assertThat(session.getStatistics().blockedNanos()).isZero();
+                    assertThat(session.getStatistics().writtenBytes().localMemory())
+                            .isEqualTo(304_093 + 6 * MIB);
+                }
+            }
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(5));
+            assertThat(listSegments()).isEmpty();
+        } finally {
+            owner.resume();
+        }
+        await().atMost(TIMEOUT).until(() -> owner.getMetric("SESSIONS") == 0);
+    }
+
+    @Test
+    void continuesInOverflowStreamIfNodeNeverAnswers() throws IOException {
+        startCluster(builder -> builder);
+        owner.pause();
+        try (SpillSession session = openSession()) {
+            ByteArrayOutputStream overflow = new ByteArrayOutputStream();
+            SpillFile file = session.createFile();
+            try (SpillOutputStream output = file.openOutputStream(overflow)) {
+                writeRange(output, 1, 0, 10 * MIB);
+            }
+            assertThat(file.length()).isBetween(6L * MIB, 8L * MIB);
+            verifyFile(file, 1, file.length());
+            assertThat(Arrays.mismatch(
+                            overflow.toByteArray(), generateBytes(1, file.length(), 10 * MIB - (int) file.length())))
+                    .isEqualTo(-1);
+        } finally {
+            owner.resume();
+        }
+    }
+
+    @Test
+    void failsOpenAtOnceWithoutNodeAndSurvivesRestart() throws IOException {
+        startCluster(builder -> builder);
+        try (SpillSession session = openSession()) {
+            SpillFile first = writeFile(session, 1, 20 * MIB);
+            owner.kill();
+            assertThatThrownBy(this::openSession).isInstanceOf(NodeUnavailableException.class);
+            SpillFile small = writeFile(session, 2, 1000);
+            verifyFile(small, 2, 1000);
+            owner.start();
+            SpillFile second = writeFile(session, 3, 100 * MIB);
+            verifyFile(first, 1, 20 * MIB);
+            verifyFile(second, 3, 100 * MIB);
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(owner.getMetric("LOCAL_MEMORY_BYTES"))
+                            .isBetween(sumSegmentBytes(), (long) POOL_BYTES));
+        }
+    }
+
+    @Test
+    void grantsOnlyThePoolAndCountsIt() throws IOException {
+        startCluster(builder -> builder.nodeCount(4).setting("placement.strict-tier-order", "true"));
+        long diskBytes = owner.getMetric("DISK_AVAILABLE_BYTES");
+        try (SpillSession session = openSession()) {
+            SpillFile file = writeFile(session, 1, 160 * MIB);
+            long ownBytes = sumSegmentBytes();
+            assertThat(ownBytes).isBetween(POOL_BYTES * 3L / 4, (long) POOL_BYTES);
+            verifyFile(file, 1, 160 * MIB);
+            await().atMost(TIMEOUT).untilAsserted(() -> {
+                assertThat(owner.getMetric("SHORT_CIRCUIT_BYTES_TOTAL")).isEqualTo(ownBytes);
+                assertThat(owner.getMetric("LOCAL_MEMORY_BYTES")).isBetween(ownBytes, (long) POOL_BYTES);
+                assertThat(owner.getMetric("DISK_AVAILABLE_BYTES")).isLessThanOrEqualTo(diskBytes - ownBytes);
+                assertThat(session.getStatistics().writtenBytes().remoteMemory())
+                        .isGreaterThan(80L * MIB);
+            });
+            assertThat(session.getStatistics().writtenBytes().getTotal()).isEqualTo(160 * MIB);
+
+            // Neither this task's small files nor another task's need the node's path.
+            long appendedBytes = getNodePathBytes();
+            try (SpillSession other = openSession()) {
+                verifyFile(writeFile(session, 2, 1000), 2, 1000);
+                verifyFile(writeFile(other, 3, 3 * MIB), 3, 3 * MIB);
+            }
+            assertThat(getNodePathBytes()).isEqualTo(appendedBytes);
+
+            file.delete();
+            await().atMost(TIMEOUT).until(() -> owner.getMetric("LOCAL_MEMORY_BYTES") <= 16 * MIB);
+        }
+        await().atMost(TIMEOUT).until(() -> owner.getMetric("LOCAL_MEMORY_BYTES") == 0);
+        assertThat(listSegments()).isEmpty();
+    }
+
+    @Test
+    void reusesPagesOfDeletedFiles() throws IOException {
+        startCluster(builder -> builder.setting("short-circuit.size", "8m"));
+        SplittableRandom random = new SplittableRandom(1);
+        List<SpillFile> files = new ArrayList<>();
+        List<Integer> lengths = new ArrayList<>();
+        try (SpillSession session = openSession()) {
+            for (int round = 0; round < 2000; round++) {
+                lengths.add(random.nextInt(1 << random.nextInt(19)));
+                files.add(writeFile(session, lengths.get(files.size()), lengths.get(files.size())));
+                if (files.size() > 20) {
+                    int index = random.nextInt(files.size());
+                    int length = lengths.remove(index);
+                    verifyFile(files.get(index), length, length);
+                    files.remove(index).delete();
+                }
+            }
+            assertThat(session.getStatistics().writtenBytes().getTotal()).isGreaterThan(16L * MIB);
+            assertThat(getNodePathBytes()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"quota.session-total", "quota.user-total"})
+    void enforcesTotalQuota(String setting) throws IOException {
+        startCluster(builder -> builder.setting(setting, "40m"));
+        try (SpillSession session = openSession();
+                SpillSession other = openSession()) {
+            SpillFile file = writeFile(session, 1, 36 * MIB);
+            assertThat(sumSegmentBytes()).isGreaterThan(30L * MIB);
+            assertThatThrownBy(() -> writeFile(setting.contains("user") ? other : session, 2, 5 * MIB))
+                    .isInstanceOf(CapacityExceededException.class)
+                    .hasMessageContaining(setting);
+            verifyFile(file, 1, 36 * MIB);
+            file.delete();
+            verifyFile(writeFile(session, 3, 30 * MIB), 3, 30 * MIB);
+        }
+    }
+
+    @Test
+    void keepsWithinMemoryQuota() throws IOException {
+        startCluster(builder -> builder.setting("quota.session-memory", "16m"));
+        try (SpillSession session = openSession()) {
+            verifyFile(writeFile(session, 1, 48 * MIB), 1, 48 * MIB);
+            assertThat(sumSegmentBytes()).isBetween(12L * MIB, 16L * MIB);
+            await().atMost(TIMEOUT)
+                    .until(() -> session.getStatistics().writtenBytes().localDisk() >= 30 * MIB);
+        }
+    }
+
+    @Test
+    void showsAndEndsSessionWithOnlyLocalBytes() throws IOException {
+        startCluster(builder -> builder);
+        try (SpillSession session = openSession();
+                AdminClient admin = AdminClient.open(owner.getSocket())) {
+            SpillFile file = writeFile(session, 1, 1_234_567);
+            await().atMost(TIMEOUT).until(() -> owner.getStatusJson().contains("1234567"));
+            String name = listSegments().get(0).getName();
+            admin.endSession(
+                    "%16s".formatted(name.substring(0, name.indexOf('-'))).replace(' ', '0'));
+            await().atMost(TIMEOUT).until(() -> listSegments().isEmpty());
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThatThrownBy(file::openInputStream)
+                            .isInstanceOf(DataUnavailableException.class)
+                            .hasMessageContaining("has ended"));
+        }
+    }
+
+    @Test
+    void reportsCorruptPageAndExposesNoneOfIt() throws IOException {
+        startCluster(builder -> builder);
+        try (SpillSession session = openSession()) {
+            SpillFile file = writeFile(session, 1, MIB);
+            try (RandomAccessFile segment = new RandomAccessFile(listSegments().get(0), "rw")) {
+                segment.seek(500_000);
+                segment.write(~generateBytes(1, 500_000, 1)[0]);
+            }
+            for (int callBytes : new int[] {100, 100_000}) {
+                try (SpillInputStream input = file.openInputStream()) {
+                    byte[] target = new byte[callBytes];
+                    input.seek(499_712);
+                    assertThatThrownBy(() -> input.read(target))
+                            .isInstanceOf(DataUnavailableException.class)
+                            .hasMessageContaining("Checksum mismatch at position 499712");
+                    assertThat(target).containsOnly(0);
+                    assertThat(input.getPosition()).isEqualTo(499_712);
+                }
+            }
+        }
+    }
+
+    /** The limit on the size of a file makes a write fail halfway, as a full disk does. */
+    @Test
+    void continuesOnNodeAfterFailedWrite() throws IOException {
+        startCluster(builder -> builder);
+        Process task = startTask(List.of("bash", "-c", "ulimit -f 3001 && exec \"$@\"", "bash"), "hold");
+        assertThat(TaskProcess.finishTask(task)).endsWith("succeeded");
+        await().atMost(TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(owner.getMetric("SHORT_CIRCUIT_BYTES_TOTAL")).isBetween(2L * MIB, 3001L << 10));
+    }
+
+    @Test
+    void usesTemporaryDirectoryInContainerWithoutDisks() throws IOException {
+        Prerequisites.assumeScriptSucceeds("unshare --mount mount -t tmpfs tmpfs /mnt");
+        startCluster(builder -> builder);
+        List<String> prefix = List.of(
+                "unshare",
+                "--mount",
+                "sh",
+                "-c",
+                "mount -t tmpfs tmpfs \"$0\" && exec \"$@\"",
+                owner.getDiskDirectory().toString());
+        assertThat(TaskProcess.finishTask(startTask(prefix, "hold"))).endsWith("succeeded");
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(owner.getMetric("SHORT_CIRCUIT_BYTES_TOTAL"))
+                        .isBetween(3L * MIB, InitialGrant.MAX_TEMPORARY_BYTES));
+    }
+
+    @Test
+    void spillsSmallFileWhileNodeWithoutDisksIsHung() throws IOException {
+        startCluster(builder -> builder.setting("disk.directories", ""));
+        owner.pause();
+        try (SpillSession session = openSession()) {
+            verifyFile(writeFile(session, 1, MIB), 1, MIB);
+            assertThat(session.getStatistics().blockedNanos()).isZero();
+        } finally {
+            owner.resume();
+        }
+    }
+
+    @Test
+    void freesSegmentsOfKilledTaskWhoseChildHasItsDescriptors() throws IOException {
+        startCluster(builder -> builder);
+        List<RandomAccessFile> segments = new ArrayList<>();
+        NativeChild.killParent(
+                startTask(List.of(), "fork"),
+                () -> {
+                    for (File file : listSegments()) {
+                        segments.add(new RandomAccessFile(file, "r"));
+                    }
+                    assertThat(segments).isNotEmpty();
+                },
+                () -> {
+                    assertThat(listSegments()).isEmpty();
+                    for (RandomAccessFile segment : segments) {
+                        assertThat(segment.length()).isZero();
+                    }
+                });
+        for (RandomAccessFile segment : segments) {
+            segment.close();
+        }
+    }
+
+    @Test
+    void removesFilesOfTaskThatDiedUnregistered() throws IOException {
+        startCluster(builder -> builder);
+        Path tasks = owner.getDiskDirectory().resolve("tasks");
+        Path linkTarget = Files.writeString(directory.resolve("other-file"), "content");
+        Files.write(tasks.resolve("1-2.secret-0"), new byte[MIB]);
+        Files.createSymbolicLink(tasks.resolve("1-2.secret-1"), linkTarget);
+        Commands.runCommand("mkfifo", tasks.resolve("1-2.secret-2"));
+        await().atMost(TIMEOUT).until(() -> listSegments().isEmpty());
+        assertThat(linkTarget).hasContent("content");
+    }
+
+    private void startCluster(UnaryOperator<ClusterBuilder> configuration) throws IOException {
+        cluster = configuration
+                .apply(LocalCluster.builder(directory)
+                        .nodeCount(1)
+                        .enableShortCircuit()
+                        .setting(0, "memory.size", String.valueOf(POOL_BYTES))
+                        .setting("disk.write-rate", "100 MiB/s"))
+                .start();
+        owner = cluster.getNode(0);
+    }
+
+    private SpillSession openSession() throws IOException {
+        return SpillSession.open(owner.getSocket(), "task");
+    }
+
+    private Process startTask(List<String> prefix, String taskName) throws IOException {
+        return TaskProcess.startTask(prefix, System.getProperty("java.class.path"), owner.getSocket(), taskName);
+    }
+
+    private List<File> listSegments() {
+        return List.of(owner.getDiskDirectory().resolve("tasks").toFile().listFiles());
+    }
+
+    private long getNodePathBytes() throws IOException {
+        Map<String, Long> metrics = owner.getMetrics();
+        return metrics.get("APPENDED_BYTES_TOTAL") - metrics.get("SHORT_CIRCUIT_BYTES_TOTAL");
+    }
+
+    private long sumSegmentBytes() {
+        return listSegments().stream().mapToLong(File::length).sum();
+    }
+}
