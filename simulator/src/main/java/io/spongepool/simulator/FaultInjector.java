@@ -125,7 +125,7 @@ final class FaultInjector {
                 node.blockedPeers = cluster.stream()
                         .filter(peer -> active && peer != node && queue.drawBoolean(0.5))
                         .toList();
-            case CONTENDED_DISK -> node.disk.contended = active;
+            case CONTENDED_DISK -> node.disk.device.setJobEnabled(active);
             case FULL_LOG -> node.log.full = active;
             case POOL_SHRINK ->
                 node.execute(core -> core.getAdminService()

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Checks the results of tasks, and the final state of the nodes, against the injected faults. */
 final class PromiseChecker {
@@ -92,7 +91,7 @@ final class PromiseChecker {
         lender.queue.schedule(
                 2 * Durations.SECOND,
                 () -> Violation.check(
-                        lender.disk.getLentBytes() <= Math.max(limitBytes, lender.lendLimitBytes)
+                        lender.getLentCacheBytes() <= Math.max(limitBytes, lender.lendLimitBytes)
                                 || lender.lastEvictionNanos >= startNanos
                                 || lender.faultyUntilNanos >= startNanos,
                         "P3: {0} has not started to evict after 2 s",
@@ -111,8 +110,9 @@ final class PromiseChecker {
             for (SimulatedNode node : nodes) {
                 Violation.check(
                         node.faultyUntilNanos >= startNanos
-                                || Stream.of(node.localMemory, node.cleanCopies, node.disk)
-                                        .noneMatch(store -> store.containsSource(source)),
+                                || !(node.localMemory.containsSource(source)
+                                        || node.cleanCopies.containsSource(source)
+                                        || node.disk.containsSource(source)),
                         "P5: {0} still stores a file of {1} 60 s after its end",
                         node.info,
                         owner.info);

@@ -95,7 +95,7 @@ record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Merge
         ScaleScenario.Worker worker = scenario.workers().get(task.workerIndex());
         SimulatedNode.Hardware hardware = worker.hardware();
         double rate = hardware.diskRate()
-                * (worker.busy() ? BASELINE_BUSY_SHARE : 1)
+                * (worker.job() != ScaleScenario.Job.NONE ? BASELINE_BUSY_SHARE : 1)
                 / (hardware.seekNanos() > 0 ? 1 + 1 / BASELINE_EXTENT_SEEKS : 1);
         double computeSeconds = task.computeRate() == 0 ? 0 : (double) task.bytes() / task.computeRate();
         return Math.max(0, (task.bytes() - hardware.dirtyBytes()) / rate - computeSeconds)

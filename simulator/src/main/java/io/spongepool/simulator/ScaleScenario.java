@@ -20,8 +20,16 @@ public record ScaleScenario(
         long linkRate,
         Duration backingTime,
         List<Task> tasks) {
-    /** A node. On a {@code busy} one, another job wants all of the disk's time. */
-    public record Worker(Hardware hardware, boolean busy) {}
+    /** What else uses a worker's disk. */
+    public enum Job {
+        NONE,
+        /** Wants all of the disk's time, and bypasses the page cache. */
+        DIRECT_READER,
+        /** Reads through the page cache at half of the disk's rate. */
+        BUFFERED_SCAN
+    }
+
+    public record Worker(Hardware hardware, Job job) {}
 
     /**
      * A task that writes {@code bytes} in runs, merges them and exits.

@@ -1,6 +1,8 @@
 package io.spongepool.simulator;
 
+import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.common.Durations;
+import io.spongepool.simulator.ScaleScenario.Job;
 import io.spongepool.simulator.ScaleScenario.Task;
 import io.spongepool.simulator.ScaleScenario.Worker;
 import io.spongepool.simulator.model.SimulatedNode.Hardware;
@@ -12,8 +14,16 @@ import java.util.stream.IntStream;
 
 /** The large clusters that the simulator knows. Those with a benchmark scenario's name have its sizes and rates. */
 public final class ScaleScenarios {
-    static final List<String> NAMES =
-            List.of("peak", "peak-4tb", "peak-12tb", "busy-peak", "rolling-peak", "true-peak", "herd", "fast-disk");
+    static final List<String> NAMES = List.of(
+            "peak",
+            "peak-4tb",
+            "peak-12tb",
+            "busy-peak",
+            "scan-peak",
+            "rolling-peak",
+            "true-peak",
+            "herd",
+            "fast-disk");
 
     private static final long MEGABYTE = 1_000_000L;
     private static final long GIGABYTE = 1_000_000_000L;
@@ -21,6 +31,7 @@ public final class ScaleScenarios {
     private static final long LINK_RATE = 1_180_000_000L;
     private static final long DISK_RATE = 150L << 20;
     private static final long SEEK_NANOS = 8 * Durations.MILLISECOND;
+    private static final long SCALED_BUFFER_BYTES = 22 * MEGABYTE;
     private static final int BUFFER_CHUNKS = 48;
     private static final int DEFAULT_BUFFER_CHUNKS = 128;
     private static final Duration BACKING_TIME = Duration.ofSeconds(50);
@@ -33,7 +44,10 @@ public final class ScaleScenarios {
             case "peak" -> createPeak(workerCount, 400 * MEGABYTE);
             case "peak-4tb" -> createPeak(workerCount, 200 * MEGABYTE);
             case "peak-12tb" -> createPeak(workerCount, 600 * MEGABYTE);
-            case "busy-peak" -> create("peak", workerCount).withWorkers(worker -> new Worker(worker.hardware(), true));
+            case "busy-peak" ->
+                create("peak", workerCount).withWorkers(worker -> new Worker(worker.hardware(), Job.DIRECT_READER));
+            case "scan-peak" ->
+                create("peak", workerCount).withWorkers(worker -> new Worker(worker.hardware(), Job.BUFFERED_SCAN));
             case "rolling-peak" -> createRollingPeak(workerCount);
             case "true-peak" -> createTruePeak(workerCount);
             case "herd" -> createHerd(workerCount, DISK_RATE / 10, SEEK_NANOS);
@@ -43,7 +57,7 @@ public final class ScaleScenarios {
     }
 
     /**
-     * Returns spills of 30 to 80 GB on 10 Gbit/s links, with 10 TB of idle memory for each 300 tasks. Chunks of 32 MiB
+     * Returns spills of 30 to 80 GB on 10 Gbit/s links, with 10 TB of idle memory for each 300 tasks. Large chunks
      * keep the number of events manageable. Spills and chunks are divided by {@code sizeDivisor}, a power of two.
      */
     public static ScaleScenario createTrueSize(int nodeCount, int taskCount, int sizeDivisor) {
@@ -56,7 +70,7 @@ public final class ScaleScenarios {
                                 index < taskCount ? 0 : idleBytes, HEADROOM_BYTES / sizeDivisor, DISK_RATE, 0)),
                 1,
                 40,
-                (32 << 20) / sizeDivisor,
+                Math.min(CoreSettings.MAX_CHUNK_BYTES, (32 << 20) / sizeDivisor),
                 BUFFER_CHUNKS,
                 LINK_RATE,
                 BACKING_TIME,
@@ -118,14 +132,14 @@ public final class ScaleScenarios {
                         false));
     }
 
-    /** The peak at its true sizes and rates. Chunks of 16 MiB keep the number of events manageable. */
+    /** The peak at its true sizes and rates. The largest chunks keep the number of events manageable. */
     private static ScaleScenario createTruePeak(int workerCount) {
         int taskCount = getOwnerCount(workerCount);
         return new ScaleScenario(
                 createWorkers(workerCount, 40 * GIGABYTE, HEADROOM_BYTES, DISK_RATE, SEEK_NANOS),
                 1,
                 40,
-                16 << 20,
+                CoreSettings.MAX_CHUNK_BYTES,
                 DEFAULT_BUFFER_CHUNKS,
                 LINK_RATE,
                 BACKING_TIME,
@@ -146,19 +160,34 @@ public final class ScaleScenarios {
                 index -> 800 * MEGABYTE / (index + 1));
     }
 
+    /** The benchmarks' buffers do not shrink with their sizes, and take this much of each worker's memory. */
+    private static Worker subtractBuffers(Worker worker) {
+        Hardware hardware = worker.hardware();
+        return new Worker(
+                new Hardware(
+                        hardware.poolBytes() - SCALED_BUFFER_BYTES,
+                        hardware.dirtyBytes(),
+                        hardware.cacheBytes() - SCALED_BUFFER_BYTES,
+                        hardware.diskBytes(),
+                        hardware.diskRate(),
+                        hardware.seekNanos()),
+                worker.job());
+    }
+
     /** Rates and times are divided by 10, sizes by 100 and chunks by 8, as in the benchmarks. */
     private static ScaleScenario createScaled(List<Worker> workers, IntFunction<Long> taskBytes) {
         return new ScaleScenario(
-                workers,
-                1,
-                workers.size(),
-                128 << 10,
-                DEFAULT_BUFFER_CHUNKS,
-                LINK_RATE / 10,
-                BACKING_TIME.dividedBy(10),
-                createList(
-                        getOwnerCount(workers.size()),
-                        index -> new Task(index, taskBytes.apply(index), 40L << 20, 0, 0, false)));
+                        workers,
+                        1,
+                        workers.size(),
+                        128 << 10,
+                        DEFAULT_BUFFER_CHUNKS,
+                        LINK_RATE / 10,
+                        BACKING_TIME.dividedBy(10),
+                        createList(
+                                getOwnerCount(workers.size()),
+                                index -> new Task(index, taskBytes.apply(index), 40L << 20, 0, 0, false)))
+                .withWorkers(ScaleScenarios::subtractBuffers);
     }
 
     /** The pool takes all but a quarter of the headroom, which is an eighth of a worker's memory. */
@@ -167,10 +196,11 @@ public final class ScaleScenarios {
                 new Hardware(
                         idleBytes + headroomBytes / 4 * 3,
                         (long) (Hardware.DIRTY_RATIO * (idleBytes + headroomBytes)),
+                        idleBytes + headroomBytes,
                         2000 * GIGABYTE,
                         diskRate,
                         seekNanos),
-                false);
+                Job.NONE);
     }
 
     static <T> List<T> createList(int count, IntFunction<T> factory) {

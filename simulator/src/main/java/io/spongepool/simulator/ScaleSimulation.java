@@ -60,8 +60,9 @@ public final class ScaleSimulation {
             NodeInfo info = new NodeInfo("n" + nodes.size(), "m" + machine, "r" + machine % rackCount);
             SimulatedNode node = new SimulatedNode(queue, network, info, settings, worker.hardware());
             nodes.add(node);
-            if (worker.busy()) {
-                node.disk.device.startJob();
+            node.disk.device.setJobEnabled(worker.job() == ScaleScenario.Job.DIRECT_READER);
+            if (worker.job() == ScaleScenario.Job.BUFFERED_SCAN) {
+                node.disk.pageCache.startScan(worker.hardware().diskRate() / 2);
             }
         }
         nodes.forEach(SimulatedNode::start);

@@ -190,18 +190,20 @@ class InterleavingTest {
     void disksThatHangTogetherKeepTheirCopies() {
         writeFileOnNewCluster(5);
         List<SimulatedNode> holders = nodes.subList(1, 5);
-        evictAndTimeOutReads(holders);
+        evictAndHangDisks(holders);
         queue.runFor(60 * SECOND);
-        holders.forEach(holder -> holder.disk.failing = false);
+        holders.forEach(holder -> holder.disk.setHanging(false));
         verifyFileAndCleanup();
     }
 
     @Test
     void copiesOnHungDiskAreRepairedWithoutRead() {
         writeFileOnNewCluster(5);
-        evictAndTimeOutReads(nodes.subList(1, 2));
-        queue.runFor(30 * SECOND);
-        assertThat(nodes.get(1).disk.getUsedBytes()).isZero();
+        evictAndHangDisks(nodes.subList(1, 2));
+        // The next test write is due within 15 s and times out after 30 s. Then the repair has 30 s.
+        queue.runFor(75 * SECOND);
+        assertThat(nodes.get(1).getStatus().get(Metric.HELD_CHUNKS)).isZero();
+        nodes.get(1).disk.setHanging(false);
         restartNode(nodes.get(2));
         verifyFileAndCleanup();
     }
@@ -210,22 +212,24 @@ class InterleavingTest {
     void readErrorsOnAllHoldersFreeNothing() {
         writeFileOnNewCluster(5);
         List<SimulatedNode> holders = nodes.subList(1, 5);
-        evictAndTimeOutReads(holders);
-        holders.forEach(holder -> holder.disk.readFailureKind = Failure.Kind.UNAVAILABLE);
+        evictAndHangDisks(holders);
+        holders.forEach(holder -> {
+            holder.disk.failing = true;
+            holder.disk.setHanging(false);
+        });
         queue.runFor(20 * SECOND);
         holders.forEach(holder -> holder.disk.failing = false);
         queue.runFor(20 * SECOND);
         verifyFileAndCleanup();
     }
 
-    private void evictAndTimeOutReads(List<SimulatedNode> holders) {
+    private void evictAndHangDisks(List<SimulatedNode> holders) {
         holders.forEach(holder -> holder.execute(core -> core.getAdminService().setLendLimit(0)));
         queue.runFor(5 * SECOND);
         for (SimulatedNode holder : holders) {
             assertThat(holder.disk.getUsedBytes()).isPositive();
             holder.faultyUntilNanos = queue.getNanos() + 60 * SECOND;
-            holder.disk.readFailureKind = Failure.Kind.TIMEOUT;
-            holder.disk.failing = true;
+            holder.disk.setHanging(true);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.spongepool.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.lang.reflect.InvocationTargetException;
@@ -66,7 +65,7 @@ class PlantedBugTest {
                 arguments(
                         "clean copies never expire",
                         "P5",
-                        new Mutation("holder/Holder", "cleanCopies.expireOwners();", "")),
+                        new Mutation("holder/CleanCopyHolder", "expireOwners();", "")),
                 arguments("leases never expire", "P5", new Mutation("holder/Holder", "leases.expireLeases();", "")),
                 arguments(
                         "appends are not logged",
@@ -102,9 +101,11 @@ class PlantedBugTest {
                 try {
                     run.invoke(null, seed);
                 } catch (InvocationTargetException e) {
-                    System.out.println(name + ": caught by seed " + seed);
-                    assertThat(e).cause().hasMessageStartingWith(expectedViolation);
-                    return;
+                    System.out.println(name + ": seed " + seed + " reports " + e.getCause());
+                    // A bug can break several promises, and the expected check must be among those that notice.
+                    if (String.valueOf(e.getCause()).contains("Violation: " + expectedViolation)) {
+                        return;
+                    }
                 }
             }
             throw new AssertionError("None of " + MAX_SEED_COUNT + " seeds catches the bug: " + name);

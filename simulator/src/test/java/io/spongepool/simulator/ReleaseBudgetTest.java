@@ -88,7 +88,7 @@ class ReleaseBudgetTest {
         queue.runFor(400 * SECOND);
 
         assertThat(failures).isEmpty();
-        assertThat(lenders).allMatch(node -> node.disk.getUnwrittenBytes() <= 50 * DISK_RATE / 5 + CHUNK_BYTES);
+        assertThat(lenders).allMatch(node -> node.disk.pageCache.getDirtyBytes() <= 50 * DISK_RATE / 5 + CHUNK_BYTES);
     }
 
     @Test

@@ -39,7 +39,8 @@ class SpillEfficiencyTest {
         Hardware owner = new Hardware(0, 1L << 36, DISK_RATE);
         var scenario = new ScaleScenario(
                 ScaleScenarios.createList(
-                        nodeCount, index -> new ScaleScenario.Worker(index < taskCount ? owner : lender, false)),
+                        nodeCount,
+                        index -> new ScaleScenario.Worker(index < taskCount ? owner : lender, ScaleScenario.Job.NONE)),
                 1,
                 nodeCount,
                 CHUNK_BYTES,

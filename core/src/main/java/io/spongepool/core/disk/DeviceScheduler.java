@@ -24,6 +24,9 @@ final class DeviceScheduler {
 
     private static final int MIN_PIECE_BYTES = 256 << 10;
     private static final int MAX_PIECE_BYTES = 8 << 20;
+    /** The minimum sizes make a piece or a turn last at most this many times as long. */
+    private static final int MAX_STRETCH_FACTOR = 16;
+
     private static final int MAX_PIECE_COUNT = 64;
 
     /** During a reclaim, writes get this multiple of the reads' time, and of the usual queue depth on a shared disk. */
@@ -223,7 +226,10 @@ final class DeviceScheduler {
     /** Uses the rate of all jobs together. Otherwise a busy disk would get shorter turns, and become slower still. */
     private int getBytesIn(long nanos, int minBytes, int maxBytes) {
         long rate = Math.max(getWriteBytesPerSecond(), monitor.getTotalBytesPerSecond());
-        return (int) Math.max(minBytes, Math.min(maxBytes, Durations.getBytesIn(nanos, rate))) & -DiskStore.BLOCK_BYTES;
+        long bytes = Durations.getBytesIn(nanos, rate);
+        // On a very slow disk, minBytes would outlast the rate samples and finally the watchdog.
+        long floorBytes = Math.max(DiskStore.BLOCK_BYTES, Math.min(minBytes, MAX_STRETCH_FACTOR * bytes));
+        return (int) Math.max(floorBytes, Math.min(maxBytes, bytes)) & -DiskStore.BLOCK_BYTES;
     }
 
     private long sumUnwrittenBytes() {

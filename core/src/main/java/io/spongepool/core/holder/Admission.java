@@ -73,6 +73,11 @@ final class Admission {
                 needsDisks ? Priority.HOLDER : ranking.getMinPriority(congestionPercent));
     }
 
+    /** Returns whether owners are writing, and the lent memory is nearly full. */
+    boolean isMemoryScarce() {
+        return ranking.getWriterCount() > 0 && getLendableMemoryBytes() < reclaimer.getAdmissionLimitBytes() / 4;
+    }
+
     void onPut(NodeInfo owner, Put put) {
         int length = put.data().length();
         if (inboundBytes.get() > 0 && inboundBytes.get() + length > context.settings.getInboundBufferBytes()) {
@@ -172,9 +177,9 @@ final class Admission {
         return canHoldChunk() ? capacity.getLendableDiskBytes() : 0;
     }
 
-    /** Space that a repair may leave over is reported as busy, so that no owner refuses an append meanwhile. */
+    /** Reserved space may be left over, so it is reported as busy, and no owner refuses an append meanwhile. */
     private boolean isSpaceReserved() {
-        return capacity.isSpaceReservedForRepair() && canHoldChunk();
+        return capacity.isSpaceReserved() && canHoldChunk();
     }
 
     private boolean canHoldChunk() {

@@ -94,6 +94,11 @@ final class HeldCopyStore {
         return true;
     }
 
+    /** Moves a stored copy to the disk tier. */
+    void releaseMemory(HeldCopy copy) {
+        memory.releaseSlot(copy.address);
+    }
+
     void free(HeldCopy copy) {
         boolean stored = copy.isStored();
         copy.state = HeldCopy.State.FREED;

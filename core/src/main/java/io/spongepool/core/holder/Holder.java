@@ -121,9 +121,18 @@ public final class Holder {
         } else {
             int bytes = copy.state == HeldCopy.State.UNVERIFIED ? copy.length : get.length();
             ByteSemaphore buffers = getReadBuffers(copy);
-            Callback<Payload> callback = createGetCallback(
-                    owner, get, () -> copy.state == HeldCopy.State.FREED, () -> buffers.release(bytes));
+            Callback<Payload> callback = createGetCallback(owner, get, () -> copy.state == HeldCopy.State.FREED, () -> {
+                buffers.release(bytes);
+                releaseIfRead(copy, get);
+            });
             buffers.acquire(bytes, () -> store.read(copy, get.offset(), get.length(), callback));
+        }
+    }
+
+    /** A spill is usually read once, so scarce memory serves new chunks better than one that has been read. */
+    private void releaseIfRead(HeldCopy copy, PeerMessage.Get get) {
+        if (copy.isStored() && get.offset() + get.length() == copy.length && admission.isMemoryScarce()) {
+            store.releaseMemory(copy);
         }
     }
 

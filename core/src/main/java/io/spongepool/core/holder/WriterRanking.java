@@ -11,9 +11,6 @@ import java.util.Map;
  * delays nobody. See journal/task-order.md.
  */
 final class WriterRanking {
-    /** The number of owners that are admitted at a congestion of 50%. */
-    private static final int MEDIAN_WRITER_COUNT = 3;
-
     private static final long WRITER_EXPIRY_NANOS = Durations.SECOND;
 
     private record Writer(long priority, long lastPutNanos) {}
@@ -37,10 +34,9 @@ final class WriterRanking {
         return writers.size();
     }
 
+    /** Admits the first owner at any congestion, two below 50%, and ten below 10%. */
     long getMinPriority(int congestionPercent) {
-        int admittedCount = congestionPercent <= 0
-                ? Integer.MAX_VALUE
-                : 1 + MEDIAN_WRITER_COUNT * Math.max(0, 99 - congestionPercent) / congestionPercent;
+        int admittedCount = congestionPercent <= 0 ? Integer.MAX_VALUE : Math.max(1, 99 / congestionPercent);
         return admittedCount > priorities.length ? Priority.LOWEST : priorities[priorities.length - admittedCount];
     }
 }

@@ -1,8 +1,8 @@
 package io.spongepool.core.message;
 
 /**
- * The order in which sessions get the time of other nodes' disks, highest first. A large session's priority is its size
- * in bytes. See journal/task-order.md.
+ * The order in which sessions get the time of other nodes' disks, highest first. It finishes a few sessions at a time,
+ * so that the live bytes fit in memory. See journal/task-order.md.
  */
 public final class Priority {
     public static final long LOWEST = 0;
@@ -13,5 +13,29 @@ public final class Priority {
     /** Of the holder's own tasks and reclaims. No put has it. */
     public static final long HOLDER = Long.MAX_VALUE;
 
+    /** Sizes that agree in this many bits after the highest one are ordered by their tie-breakers. */
+    private static final int SIZE_PRECISION_BITS = 2;
+
+    /** Above every size that is ranked. */
+    private static final long MAX_SIZE_BYTES = 1L << 60;
+
     private Priority() {}
+
+    /**
+     * Returns the priority of a large session. Those that have announced their size go first, smallest first. The others,
+     * and those that have written twice as much as they announced, follow in descending order of written bytes.
+     */
+    public static long ofSession(long writtenBytes, long expectedBytes, long tieBreaker) {
+        return writtenBytes / 2 < expectedBytes
+                ? URGENT - 1 - roundSize(Math.max(writtenBytes, expectedBytes), tieBreaker)
+                : roundSize(writtenBytes, tieBreaker);
+    }
+
+    /** Loads are stale, so with exact sizes two growing sessions would overtake each other in turn, and both be admitted. */
+    private static long roundSize(long bytes, long tieBreaker) {
+        long size = Math.min(bytes, MAX_SIZE_BYTES);
+        long mask = Math.max(1, Long.highestOneBit(size) >> SIZE_PRECISION_BITS) - 1;
+        // The tie-breaker's high bits count, so that two sessions keep their order as they grow.
+        return (size & ~mask) | (mask & (tieBreaker >>> Long.numberOfLeadingZeros(mask)));
+    }
 }

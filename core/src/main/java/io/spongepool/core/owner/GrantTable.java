@@ -36,8 +36,8 @@ final class GrantTable implements GrantService {
     /** A grant that is not used yet counts toward the quotas, so it is at most this part of each. */
     private static final int QUOTA_DIVISOR = 32;
 
-    /** By default the kernel writes a page 30 to 35 s after it has become dirty. */
-    private static final long WRITE_BACK_NANOS = 35 * Durations.SECOND;
+    /** By default the kernel writes a page 30 to 35 s after it has become dirty, and the backing time is 50 s. */
+    private static final int WRITE_BACK_PERCENT = 70;
 
     private final NodeContext context;
     private final CoreSettings settings;
@@ -145,7 +145,8 @@ final class GrantTable implements GrantService {
         session.setGrantedBytes(grantedBytes);
         // Most sessions never use their guaranteed bytes.
         long memoryBytes = grant.guaranteed ? grant.allocatedBytes : grantedBytes;
-        boolean onDisk = context.getNanos() - grant.lastWriteNanos > WRITE_BACK_NANOS;
+        boolean onDisk = context.getNanos() - grant.lastWriteNanos
+                > settings.getBackingTime().toNanos() / 100 * WRITE_BACK_PERCENT;
         setCharge(
                 grant,
                 new TaskBytes(memoryBytes, grant.allocatedBytes, memoryBytes - (onDisk ? grant.allocatedBytes : 0)));

@@ -266,7 +266,7 @@ public final class Owner {
         makeProgress();
         diskOutage.updateState();
         if (flusher.getUnplaceableSlotBytes() >= slotBytes
-                && !capacity.isSpaceReservedForRepair()
+                && !capacity.isSpaceReserved()
                 && !deletes.hasUnansweredDeletes()
                 && !diskOutage.isRecoveryExpected()) {
             appends.refuseBlockedAppends("No tier has room for a chunk of " + slotBytes

@@ -77,8 +77,17 @@ public final class CachedSlots {
         requestEviction();
     }
 
+    /** Returns whether slots above the limit are being evicted. */
     public boolean isEvicting() {
-        return !evictingSlots.isEmpty();
+        return !evictingSlots.isEmpty() && usedBytes.get() > limitBytes;
+    }
+
+    /** Starts to evict a slot that is unlikely to be read again, if it is resident. */
+    public void releaseSlot(long address) {
+        Slot slot = evictingSlots.size() < MAX_EVICTION_COUNT / 2 ? residentSlots.remove(address) : null;
+        if (slot != null) {
+            startEviction(address, slot, false);
+        }
     }
 
     void onTick() {
@@ -106,10 +115,14 @@ public final class CachedSlots {
             long address = entry.getKey();
             Slot slot = entry.getValue();
             entries.remove();
-            evictingSlots.put(address, slot);
-            evictingBytes.add(slot.bytes());
-            disk.evict(address, true, () -> finishEviction(evictingSlots, address, slot));
+            startEviction(address, slot, true);
         }
+    }
+
+    private void startEviction(long address, Slot slot, boolean urgent) {
+        evictingSlots.put(address, slot);
+        evictingBytes.add(slot.bytes());
+        disk.evict(address, urgent, () -> finishEviction(evictingSlots, address, slot));
     }
 
     private void checkResidency() {

@@ -137,10 +137,10 @@ public final class Capacity {
         return subtractQueuedBytes(disk.getAvailableBytes());
     }
 
-    /** Returns whether only the repair reserve keeps out a new chunk, which then waits for the repair to end. */
-    public boolean isSpaceReservedForRepair() {
+    /** Returns whether only the repair reserve and queued writes keep out a new chunk, which then waits for them. */
+    public boolean isSpaceReserved() {
         int chunkBytes = context.settings.getChunkBytes();
-        return getDiskFreeBytes() < chunkBytes && getRepairDiskBytes() >= chunkBytes;
+        return getDiskFreeBytes() < chunkBytes && !isFailing() && disk.getAvailableBytes() >= chunkBytes;
     }
 
     /** Withholds disk space from new chunks. This node's disks can take a member of any of its stripes. */
@@ -199,9 +199,12 @@ public final class Capacity {
         context.metrics.set(Metric.BACKING_LIMIT_BYTES, budget.getTargetBytes());
     }
 
+    private boolean isFailing() {
+        return context.getNanos() - diskFailureNanos < FAILURE_BACKOFF_NANOS;
+    }
+
     private long subtractQueuedBytes(long bytes) {
-        boolean failing = context.getNanos() - diskFailureNanos < FAILURE_BACKOFF_NANOS;
-        return failing
+        return isFailing()
                 ? 0
                 : Math.max(
                         0,

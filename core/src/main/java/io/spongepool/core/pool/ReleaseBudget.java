@@ -56,7 +56,9 @@ final class ReleaseBudget {
     }
 
     private long getTotalBytes() {
-        long backingBytes = Durations.getBytesIn(settings.getBackingTime().toNanos(), disk.getWriteBytesPerSecond());
+        // A measured rate can be a few percent too high.
+        long backingBytes =
+                Durations.getBytesIn(settings.getBackingTime().toNanos() / 16 * 15, disk.getWriteBytesPerSecond());
         return raiseToMinimum(Math.min(backingBytes, Math.min(dirtyLimitBytes, disk.getMaxUnwrittenBytes())));
     }
 

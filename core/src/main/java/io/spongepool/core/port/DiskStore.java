@@ -35,7 +35,7 @@ public interface DiskStore extends ChunkStore {
      */
     void write(Payload data, long streamId, Callback<Long> callback);
 
-    /** Like {@link #read}, for a slot that has not been evicted. It does not read ahead, or wait for other reads. */
+    /** Like {@link #read}, for a slot that is cached or read alone. It does not read ahead, or wait for other reads. */
     void readCached(long address, int offset, int length, Callback<Payload> callback);
 
     /**

@@ -41,6 +41,11 @@ public record Content(int length, List<Edge> edges) {
         return sliceLength == length ? this : shiftEdges(offset, sliceLength);
     }
 
+    /** Returns whether these bytes come from {@code source}, alone or in a parity. */
+    boolean hasSource(long source) {
+        return edges.stream().anyMatch(edge -> edge.source == source);
+    }
+
     public Content concat(Content suffix) {
         return xor(List.of(this, suffix.shiftEdges(-length, length + suffix.length)));
     }

@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Memory that the kernel can take at any time, and that dies with the process. */
 public final class SimulatedCleanCopies extends SlotStore implements DiscardableStore {
-    private final Set<Slot> droppedSlots = new HashSet<>();
+    private final Set<Slot> residentSlots = new HashSet<>();
 
     SimulatedCleanCopies(SimulatedNode node) {
         super(node);
@@ -17,7 +17,7 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
 
     /** Drops each slot with the given probability. */
     public void dropSlots(double probability) {
-        getSlots().stream().filter(slot -> node.queue.drawBoolean(probability)).forEach(droppedSlots::add);
+        getSlots().stream().filter(slot -> node.queue.drawBoolean(probability)).forEach(this::dropSlot);
     }
 
     @Override
@@ -29,6 +29,9 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
     public void write(Payload data, Callback<Long> callback) {
         Content content = SimulatedProcess.consumeContent(data);
         long address = allocateSlot(content, content.length());
+        Slot slot = getSlot(address);
+        residentSlots.add(slot);
+        node.disk.pageCache.addReclaimableBytes(slot.capacity, () -> dropSlot(slot));
         node.process.scheduleWork(() -> callback.onSuccess(address));
     }
 
@@ -36,7 +39,7 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
     public void read(long address, int offset, int length, Callback<Payload> callback) {
         Slot slot = getSlot(address);
         Content content = slot.content.slice(offset, length);
-        boolean dropped = droppedSlots.contains(slot);
+        boolean dropped = !residentSlots.contains(slot);
         node.process.scheduleWork(() -> {
             if (dropped) {
                 callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, "the kernel has taken the copy"));
@@ -48,11 +51,23 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
 
     @Override
     public boolean isResident(long address, int length) {
-        return !droppedSlots.contains(getSlot(address));
+        return residentSlots.contains(getSlot(address));
     }
 
     @Override
     public void free(long address) {
         removeSlot(address);
+    }
+
+    @Override
+    void removeSlot(long address) {
+        dropSlot(getSlot(address));
+        super.removeSlot(address);
+    }
+
+    private void dropSlot(Slot slot) {
+        if (residentSlots.remove(slot)) {
+            node.disk.pageCache.releaseBytes(slot.capacity);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.spongepool.simulator.model;
 
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.SegmentFiles;
 import org.jspecify.annotations.Nullable;
 
 /** A disk with one FIFO queue. A request that does not continue the previous one costs a seek. */
@@ -17,10 +18,13 @@ public final class SimulatedDevice {
     private @Nullable Object lastFile;
     private long lastEndOffset;
     private long idleAtNanos;
+    private long busyNanos;
     private long readBytes;
     private long writtenBytes;
-    private long seekCount;
     private long jobBytes;
+    private long seekCount;
+    private boolean jobEnabled;
+    private boolean jobRunning;
 
     SimulatedDevice(EventQueue queue, long bytesPerSecond, long seekNanos) {
         this.queue = queue;
@@ -28,14 +32,15 @@ public final class SimulatedDevice {
         this.seekNanos = seekNanos;
     }
 
-    /** Starts another job that wants all of the disk's time: sequential direct reads, one at a time. */
-    public void startJob() {
-        queue.schedule(enqueueRequest(this, jobBytes, JOB_REQUEST_BYTES), () -> {
-            jobBytes += JOB_REQUEST_BYTES;
-            startJob();
-        });
+    /** Starts or stops another job that wants all of the disk's time: sequential direct reads, one at a time. */
+    public void setJobEnabled(boolean enabled) {
+        jobEnabled = enabled;
+        if (!jobRunning) {
+            continueJob();
+        }
     }
 
+    /** Returns the bytes that the node has read. */
     public long getReadBytes() {
         return readBytes;
     }
@@ -48,29 +53,44 @@ public final class SimulatedDevice {
         return seekCount;
     }
 
-    public long getJobBytes() {
-        return jobBytes;
+    SegmentFiles.Counters getCounters() {
+        long queuedNanos = Math.max(0, idleAtNanos - queue.getNanos());
+        return new SegmentFiles.Counters(
+                readBytes + jobBytes, writtenBytes, (busyNanos - queuedNanos) / Durations.MILLISECOND);
     }
 
-    void read(Object file, long offset, long length, Runnable onComplete) {
-        readBytes += length;
-        queue.schedule(enqueueRequest(file, offset, length), onComplete);
+    /** This and the other requests return the time from now until they end. */
+    long read(Object file, long offset, int length) {
+        return enqueueRequest(file, offset, length, () -> readBytes += length);
     }
 
-    void write(Object file, long offset, long length, Runnable onComplete) {
-        writtenBytes += length;
-        queue.schedule(enqueueRequest(file, offset, length), onComplete);
+    long write(Object file, long offset, int length) {
+        return enqueueRequest(file, offset, length, () -> writtenBytes += length);
     }
 
-    /** Returns the time from now until the request ends. */
-    private long enqueueRequest(Object file, long offset, long length) {
+    long readForOtherJob(Object file, long offset, int length) {
+        return enqueueRequest(file, offset, length, () -> jobBytes += length);
+    }
+
+    private void continueJob() {
+        jobRunning = jobEnabled;
+        if (jobRunning) {
+            // Seeded simulations have disks far slower than real ones.
+            int length = (int) Math.min(JOB_REQUEST_BYTES, 1 + bytesPerSecond / 10);
+            queue.schedule(readForOtherJob(this, jobBytes, length), this::continueJob);
+        }
+    }
+
+    private long enqueueRequest(Object file, long offset, long length, Runnable count) {
         boolean seeks = !file.equals(lastFile) || offset != lastEndOffset;
+        long serviceNanos =
+                (seeks ? seekNanos : 0) + Durations.getTransferNanos(length * slowdownFactor, bytesPerSecond);
         seekCount += seeks ? 1 : 0;
         lastFile = file;
         lastEndOffset = offset + length;
-        idleAtNanos = Math.max(idleAtNanos, queue.getNanos())
-                + (seeks ? seekNanos : 0)
-                + Durations.getTransferNanos(length * slowdownFactor, bytesPerSecond);
+        busyNanos += serviceNanos;
+        idleAtNanos = Math.max(idleAtNanos, queue.getNanos()) + serviceNanos;
+        queue.schedule(idleAtNanos - queue.getNanos(), count);
         return idleAtNanos - queue.getNanos();
     }
 }

@@ -6,436 +6,358 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.disk.DiskAddress;
 import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.SegmentFiles;
+import io.spongepool.simulator.model.SimulatedFile.Slot;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** A disk with one queue for reads and writes and no seek time, behind a page cache that outlives the node's process. */
-public final class SimulatedDisk extends SlotStore implements DiskStore {
-
-    private static final long EXTENT_NANOS = 200 * Durations.MILLISECOND;
-
-    /** The slots of one file by offset. */
-    private static final class Segment {
-        final NavigableMap<Long, Long> addresses = new TreeMap<>();
-        final NavigableMap<Long, Long> dirtyAddresses = new TreeMap<>();
-        long length;
-    }
-
-    private record Position(Segment segment, long offset) {}
-
-    private final Map<Long, Segment> segments = new HashMap<>();
-    private final Map<Long, Position> positions = new HashMap<>();
-    private final Set<Segment> dirtySegments = new LinkedHashSet<>();
-    private final Map<Long, List<Runnable>> loadingAddresses = new HashMap<>();
-    private final Set<Long> loadedAddresses = new HashSet<>();
-    private final Queue<Runnable> reads = new ArrayDeque<>();
-    private long readAheadBytes;
+/** The system calls on a file system of one directory. Its files and their page cache outlive the node's process. */
+public final class SimulatedDisk implements SegmentFiles {
+    private static final Failure DEVICE_ERROR = new Failure(Failure.Kind.UNAVAILABLE, "the disk is failing");
+    private static final Failure NO_SPACE = new Failure(Failure.Kind.NO_SPACE, "the disk is full");
+    private static final Failure MISSING_FILE = new Failure(Failure.Kind.UNAVAILABLE, "the file does not exist");
 
     /** Every operation fails. */
     public boolean failing;
-    /** The kind of a failing read. */
-    public Failure.Kind readFailureKind = Failure.Kind.UNAVAILABLE;
+
     /** Other users have taken the free space. */
     public boolean full;
-    /** Other jobs use the disk. */
-    public boolean contended;
 
-    private final long sizeBytes;
     public final SimulatedDevice device;
-    private final Set<Long> cachedAddresses = new LinkedHashSet<>();
-    /** The cached copies of other nodes' chunks that are meant to stay in memory. */
-    private final Set<Long> lentAddresses = new HashSet<>();
-    /** All copies of other nodes' chunks. */
-    private final Set<Long> heldAddresses = new HashSet<>();
+    public final SimulatedPageCache pageCache;
 
-    /** The lent slots whose eviction has not been reported to the current process. */
-    private final Set<Long> reportedLentAddresses = new HashSet<>();
+    private final SimulatedNode node;
+    private final Map<Long, SimulatedFile> files = new LinkedHashMap<>();
+    private final Queue<Runnable> blockedCalls = new ArrayDeque<>();
+    private boolean hanging;
+    private long usedBytes;
+    private long lastFreeNanos = Durations.NEVER;
+    private long writeBackEndNanos;
 
-    /** The time of each unwritten slot's write, oldest first. */
-    private final Map<Long, Long> dirtyNanos = new LinkedHashMap<>();
-
-    private final Map<Long, Runnable> evictions = new LinkedHashMap<>();
-    /** The slots for which an eviction has ever been requested. */
-    private final Set<Long> evictedAddresses = new HashSet<>();
-
-    private @Nullable Listener listener;
-    private long thresholdBytes = Long.MAX_VALUE;
-    private long unwrittenBytes;
-    private long lentBytes;
-    private long reportedLentBytes;
-
-    private boolean reading;
-    private boolean writingBack;
-    private boolean timerPending;
-
-    SimulatedDisk(SimulatedNode node, long sizeBytes, SimulatedDevice device) {
-        super(node);
-        this.sizeBytes = sizeBytes;
-        this.device = device;
+    SimulatedDisk(SimulatedNode node) {
+        this.node = node;
+        this.device = new SimulatedDevice(node.queue, node.hardware.diskRate(), node.hardware.seekNanos());
+        this.pageCache = new SimulatedPageCache(node, device);
     }
 
-    public long getLentBytes() {
-        return lentBytes;
+    public long getUsedBytes() {
+        return usedBytes;
     }
 
-    long getReportedLentBytes() {
-        return reportedLentBytes;
+    public long getAvailableBytes() {
+        return full ? 0 : node.hardware.diskBytes() - usedBytes;
+    }
+
+    public long getLastFreeNanos() {
+        return lastFreeNanos;
+    }
+
+    /** Returns whether any slot has bytes or parity of {@code source}. */
+    public boolean containsSource(long source) {
+        return files.values().stream()
+                .flatMap(file -> file.slots.values().stream())
+                .anyMatch(slot -> slot.content.hasSource(source));
+    }
+
+    /** Blocks the calls that need the device, or resumes them. */
+    public void setHanging(boolean value) {
+        hanging = value;
+        while (!hanging && !blockedCalls.isEmpty()) {
+            blockedCalls.remove().run();
+        }
+    }
+
+    /** Changes one byte in each slot, with the given probability. */
+    public void corruptSlots(double probability) {
+        forRandomSlots(probability, (file, slot) -> corruptSlot(slot));
     }
 
     /** Drops each clean slot with the given probability, as the kernel does when another process grows. */
     public void dropCleanSlots(double probability) {
-        for (long address : List.copyOf(cachedAddresses)) {
-            if (!dirtyNanos.containsKey(address) && node.queue.drawBoolean(probability)) {
-                dropSlot(address);
-            }
-        }
+        forRandomSlots(probability, (file, slot) -> pageCache.dropCleanPages(file, slot.range));
     }
 
-    /** Counts a slot as lent memory, unless it is on its way to the disk. */
-    void markHeld(long address) {
-        if (heldAddresses.add(address) && !evictedAddresses.contains(address)) {
-            setReportedAsLent(address, true);
-            if (cachedAddresses.contains(address) && lentAddresses.add(address)) {
-                lentBytes += getSlot(address).capacity;
-            }
-        }
+    public void erase() {
+        List.copyOf(files.keySet()).forEach(this::removeFile);
     }
 
-    private void setReportedAsLent(long address, boolean lent) {
-        if (lent ? reportedLentAddresses.add(address) : reportedLentAddresses.remove(address)) {
-            reportedLentBytes += (lent ? 1L : -1L) * getSlot(address).capacity;
-        }
+    /** Counts the slot at {@code address} as lent memory for as long as it is cached. */
+    void markLent(long address) {
+        DiskAddress location = DiskAddress.decode(address);
+        SimulatedFile file = requireNonNull(files.get(location.segmentId()));
+        pageCache.markLent(file, requireNonNull(file.slots.get(location.offset())));
     }
 
-    /** Returns an action that notes a reported eviction, unless the slot has been freed by then. */
-    private Runnable createEvictionReport(long address) {
-        Slot slot = getSlot(address);
-        return () -> {
-            if (heldAddresses.contains(address) && getSlot(address).equals(slot)) {
-                setReportedAsLent(address, false);
-            }
-        };
-    }
-
-    @Override
-    public void setListener(Listener newListener) {
-        listener = newListener;
-        evictions.clear();
-    }
-
-    @Override
-    public void write(Payload data, long streamId, Callback<Long> callback) {
-        Content content = SimulatedProcess.consumeContent(data);
-        int capacity = DiskStore.getSlotBytes(content.length());
-        if (failing || getAvailableBytes() < capacity) {
-            node.process.scheduleWork(
-                    () -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, "the disk is full or failing")));
-            return;
-        }
-        Violation.check(
-                unwrittenBytes < node.getMaxUnwrittenBytes(),
-                "P7: {0} adds to {1} bytes that the kernel cannot drop",
-                node.info,
-                unwrittenBytes);
-        long address = allocateSlot(content, capacity);
-        cachedAddresses.add(address);
-        Segment segment = segments.computeIfAbsent(streamId, unused -> new Segment());
-        positions.put(address, new Position(segment, segment.length));
-        segment.addresses.put(segment.length, address);
-        segment.dirtyAddresses.put(segment.length, address);
-        dirtySegments.add(segment);
-        segment.length += capacity;
-        dirtyNanos.put(address, node.queue.getNanos());
-        unwrittenBytes += capacity;
-        node.process.scheduleWork(() -> callback.onSuccess(address));
-        // A slot is not written back before its copy has ended.
-        node.queue.schedule(SimulatedProcess.MAX_WORK_NANOS, this::startWriteBack);
-    }
-
-    @Override
-    public void read(long address, int offset, int length, Callback<Payload> callback) {
-        Content content = getSlot(address).content.slice(offset, length);
-        if (failing) {
-            node.process.scheduleWork(() -> callback.onFailure(new Failure(readFailureKind, "the disk is failing")));
-            return;
-        }
-        Payload data = node.process.createPayload(content);
-        if (offset + length == getSlot(address).content.length()
-                ? loadedAddresses.remove(address) || cachedAddresses.contains(address)
-                : loadedAddresses.contains(address) || cachedAddresses.contains(address)) {
-            node.process.scheduleWork(() -> callback.onSuccess(data));
-        } else {
-            SimulatedProcess process = node.process;
-            if (!loadingAddresses.containsKey(address)) {
-                loadWindow(requireNonNull(positions.get(address)));
-            }
-            boolean last = offset + length == getSlot(address).content.length();
-            requireNonNull(loadingAddresses.get(address)).add(() -> {
-                if (last) {
-                    loadedAddresses.remove(address);
-                }
-                process.schedule(0, () -> callback.onSuccess(data));
-            });
-        }
-    }
-
-    @Override
-    public void readCached(long address, int offset, int length, Callback<Payload> callback) {
-        read(address, offset, length, callback);
-    }
-
-    @Override
-    public void evict(long address, boolean urgent, Runnable onComplete) {
-        Violation.check(
-                getSlot(address).capacity > 0 && !evictions.containsKey(address),
-                "Accounting: slot {0} is evicted twice",
-                address);
-        node.lastEvictionNanos = node.queue.getNanos();
-        SimulatedProcess process = node.process;
-        Runnable report = createEvictionReport(address);
-        evictedAddresses.add(address);
-        evictions.put(
-                address,
-                () -> process.scheduleWork(() -> {
-                    report.run();
-                    onComplete.run();
-                }));
-        if (dirtyNanos.containsKey(address)) {
-            startWriteBack();
-        } else {
-            dropSlot(address);
-        }
-    }
-
-    @Override
-    public void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback) {
-        List<Long> evicted = addresses.stream()
-                .filter(address -> !cachedAddresses.contains(address))
-                .toList();
-        List<Runnable> reports =
-                evicted.stream().map(this::createEvictionReport).toList();
-        node.process.scheduleWork(() -> {
-            reports.forEach(Runnable::run);
-            callback.accept(evicted);
-        });
-    }
-
-    /** A failing disk of this model also fails reads of cached slots, so the scrub finds them by reading. */
-    @Override
-    public boolean isInFailedDirectory(long address) {
-        return false;
-    }
-
-    @Override
-    public boolean isCached(long address) {
-        setReportedAsLent(address, heldAddresses.contains(address) && cachedAddresses.contains(address));
-        return cachedAddresses.contains(address);
-    }
-
-    @Override
-    public void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes, long spareBytes) {
-        thresholdBytes = writeBackThresholdBytes;
-        this.readAheadBytes = readAheadBytes;
-        startWriteBack();
-    }
-
-    @Override
-    public void setExternalBytes(long bytes) {}
-
-    @Override
-    public long getUndroppedBytes() {
-        return 0;
-    }
-
-    @Override
-    public long getUnwrittenBytes() {
-        return unwrittenBytes;
-    }
-
-    @Override
-    public long getMaxUnwrittenBytes() {
-        return Long.MAX_VALUE;
-    }
-
-    @Override
-    public long getAvailableBytes() {
-        return full ? 0 : sizeBytes - getUsedBytes();
-    }
-
-    @Override
-    public long getLendableBytes() {
-        return getAvailableBytes();
-    }
-
-    @Override
-    public long getWriteBytesPerSecond() {
-        return Math.max(1, device.bytesPerSecond / device.slowdownFactor * (device.getJobBytes() > 0 ? 2 : 3) / 3);
-    }
-
-    @Override
-    public int countFailedDirectories() {
-        return failing ? 1 : 0;
-    }
-
-    @Override
-    public boolean isContended() {
-        return contended || device.getJobBytes() > 0;
-    }
-
-    @Override
-    void removeSlot(long address) {
-        markClean(address);
-        dropSlot(address);
-        Position position = requireNonNull(positions.remove(address));
-        position.segment().addresses.remove(position.offset());
-        loadedAddresses.remove(address);
-        loadingAddresses.remove(address);
-        setReportedAsLent(address, false);
-        heldAddresses.remove(address);
-        evictedAddresses.remove(address);
-        super.removeSlot(address);
-    }
-
-    private void loadWindow(Position start) {
-        long limitBytes = node.hardware.seekNanos() == 0
-                ? 0
-                : Math.min(readAheadBytes / 8, Durations.getBytesIn(EXTENT_NANOS, getWriteBytesPerSecond()));
-        Map<Long, List<Runnable>> window = new LinkedHashMap<>();
-        long endOffset = start.offset();
-        for (Long address = start.segment().addresses.get(endOffset);
-                address != null
-                        && !loadingAddresses.containsKey(address)
-                        && !loadedAddresses.contains(address)
-                        && !cachedAddresses.contains(address)
-                        && (window.isEmpty() || endOffset - start.offset() < limitBytes);
-                address = start.segment().addresses.get(endOffset)) {
-            window.put(address, new ArrayList<>());
-            endOffset += getSlot(address).capacity;
-        }
-        loadingAddresses.putAll(window);
-        long length = endOffset - start.offset();
-        reads.add(() -> device.read(start.segment(), start.offset(), length, () -> {
-            reading = false;
-            window.forEach((address, waiters) -> {
-                if (loadingAddresses.remove(address, waiters)) {
-                    loadedAddresses.add(address);
-                }
-                waiters.forEach(Runnable::run);
-            });
-            startRead();
-        }));
-        startRead();
-    }
-
-    private void startRead() {
-        if (!reading && !reads.isEmpty()) {
-            reading = true;
-            reads.remove().run();
-        }
-    }
-
-    private void startWriteBack() {
-        if (writingBack || dirtyNanos.isEmpty()) {
-            return;
-        }
-        Map.Entry<Long, Long> oldest = dirtyNanos.entrySet().iterator().next();
-        long delayNanos =
-                oldest.getValue() + node.settings.getBackingTime().toNanos() * 28 / 50 - node.queue.getNanos();
-        if (!evictions.isEmpty()) {
-            writeBackExtent(evictions.keySet().iterator().next());
-        } else if (unwrittenBytes > thresholdBytes) {
-            writeBackExtent(
-                    Collections.max(dirtySegments, Comparator.comparingInt(segment -> segment.dirtyAddresses.size()))
-                            .dirtyAddresses
-                            .firstEntry()
-                            .getValue());
-        } else if (delayNanos <= 0) {
-            writeBackExtent(oldest.getKey());
-        } else if (!timerPending) {
-            timerPending = true;
-            node.queue.schedule(delayNanos, () -> {
-                timerPending = false;
-                startWriteBack();
-            });
-        }
-    }
-
-    private void writeBackExtent(long firstAddress) {
-        Position start = requireNonNull(positions.get(firstAddress));
-        long limitBytes =
-                node.hardware.seekNanos() == 0 ? 0 : Durations.getBytesIn(EXTENT_NANOS, getWriteBytesPerSecond());
-        Map<Long, Slot> extent = new LinkedHashMap<>();
-        long endOffset = start.offset();
-        for (Long address = firstAddress;
-                address != null && (extent.isEmpty() || endOffset - start.offset() < limitBytes);
-                address = start.segment().dirtyAddresses.get(endOffset)) {
-            extent.put(address, getSlot(address));
-            endOffset += getSlot(address).capacity;
-        }
-        writingBack = true;
-        device.write(start.segment(), start.offset(), endOffset - start.offset(), () -> {
-            writingBack = false;
-            extent.forEach((address, slot) -> {
-                if (dirtyNanos.containsKey(address) && getSlot(address).equals(slot)) {
-                    if (failing) {
-                        loseSlot(address, slot);
-                    }
-                    markClean(address);
-                    if (evictions.containsKey(address)) {
-                        dropSlot(address);
-                    }
-                }
-            });
-            startWriteBack();
-        });
-    }
-
-    /** Reports a failed write-back, after which the kernel may drop the only copy of the bytes. */
-    private void loseSlot(long address, Slot slot) {
+    /** After a failed write-back, the kernel may drop the only copy of the bytes. */
+    void loseSlot(Slot slot) {
         if (node.queue.drawBoolean(0.5)) {
-            replaceContent(slot, slot.content.flipByte(node.queue.random));
+            corruptSlot(slot);
         }
-        Listener target = requireNonNull(listener);
-        node.process.schedule(2 * SimulatedProcess.MAX_WORK_NANOS, () -> target.onWriteBackFailure(Set.of(address)));
     }
 
-    private void markClean(long address) {
-        if (dirtyNanos.remove(address) != null) {
-            int bytes = getSlot(address).capacity;
-            unwrittenBytes -= bytes;
-            Position position = requireNonNull(positions.get(address));
-            position.segment().dirtyAddresses.remove(position.offset());
-            if (position.segment().dirtyAddresses.isEmpty()) {
-                dirtySegments.remove(position.segment());
+    @Override
+    public String getName() {
+        return "disk";
+    }
+
+    @Override
+    public InitialState getInitialState() {
+        return new InitialState(Optional.of(listLengths()), Optional.of(createAttachment()), "");
+    }
+
+    @Override
+    public void listSegments(Callback<Map<Long, Integer>> callback) {
+        runCall(callback, reply -> reply.onSuccess(listLengths()));
+    }
+
+    @Override
+    public void attach(Callback<Attachment> callback) {
+        runCall(callback, reply -> reply.onSuccess(createAttachment()));
+    }
+
+    @Override
+    public void detach() {}
+
+    @Override
+    public void takeSample(Callback<Sample> callback) {
+        runCall(callback, reply -> reply.onSuccess(createSample()));
+    }
+
+    @Override
+    public void writeTestBlock(Callback<Boolean> callback) {
+        runDeviceCall(callback, reply -> {
+            if (getAvailableBytes() < DiskStore.BLOCK_BYTES) {
+                reply.onFailure(NO_SPACE);
+            } else {
+                node.queue.schedule(device.write(this, 0, DiskStore.BLOCK_BYTES), () -> reply.onSuccess(true));
             }
-            Listener target = requireNonNull(listener);
-            node.process.schedule(0, () -> target.onWriteBack(bytes));
+        });
+    }
+
+    @Override
+    public void measureWriteRate(long maxFileBytes, Callback<Long> callback) {
+        runDeviceCall(callback, reply -> reply.onSuccess(Math.max(1, device.bytesPerSecond / device.slowdownFactor)));
+    }
+
+    @Override
+    public void write(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
+        List<Content> contents =
+                slots.stream().map(SimulatedProcess::consumeContent).toList();
+        runCall(callback, reply -> {
+            if (getAvailableBytes()
+                    < contents.stream()
+                            .mapToLong(content -> DiskStore.getSlotBytes(content.length()))
+                            .sum()) {
+                reply.onFailure(NO_SPACE);
+                return;
+            }
+            SimulatedFile file = offset == 0
+                    ? files.computeIfAbsent(segmentId, unused -> new SimulatedFile())
+                    : files.get(segmentId);
+            if (file == null) {
+                reply.onFailure(MISSING_FILE);
+                return;
+            }
+            Violation.check(
+                    offset == file.length, "P2: a write at {0} does not extend a segment of {1}", offset, file.length);
+            contents.forEach(content -> appendSlot(file, content));
+            reply.onSuccess(true);
+        });
+    }
+
+    @Override
+    public void seal(long segmentId) {}
+
+    @Override
+    public void read(long segmentId, Range range, Callback<Payload> callback) {
+        SimulatedProcess process = node.process;
+        runFileCall(
+                segmentId,
+                Callback.<Content>of(
+                        content -> callback.onSuccess(process.createPayload(content)), callback::onFailure),
+                (file, reply) -> {
+                    List<Slot> slots = file.listSlots(range);
+                    Violation.check(slots.size() == 1, "Accounting: {0} is read after it was freed", range);
+                    Content content = slots.get(0)
+                            .content
+                            .slice(range.offset() - slots.get(0).range.offset(), range.length());
+                    node.queue.schedule(
+                            pageCache.loadPages(file, SimulatedFile.alignToPages(range)),
+                            () -> reply.onSuccess(content));
+                });
+    }
+
+    @Override
+    public void writeBack(long segmentId, Range range, Callback<Boolean> callback) {
+        SimulatedProcess process = node.process;
+        runFileCall(segmentId, callback, (file, reply) -> {
+            long nowNanos = node.queue.getNanos();
+            writeBackEndNanos = Math.max(writeBackEndNanos, nowNanos + pageCache.writeBack(file, range));
+            // Unlike other calls, these complete in order.
+            process.schedule(writeBackEndNanos - nowNanos, () -> {
+                boolean failed = file.writeFailed;
+                file.writeFailed = false;
+                if (failed) {
+                    callback.onFailure(DEVICE_ERROR);
+                } else {
+                    callback.onSuccess(true);
+                }
+            });
+        });
+    }
+
+    @Override
+    public void load(long segmentId, Range range, Callback<Boolean> callback) {
+        runFileCall(
+                segmentId,
+                callback,
+                (file, reply) -> node.queue.schedule(pageCache.loadPages(file, range), () -> reply.onSuccess(true)));
+    }
+
+    @Override
+    public void activate(long segmentId, Range range) {
+        SimulatedFile file = files.get(segmentId);
+        if (file != null) {
+            pageCache.activatePages(file, range);
         }
     }
 
-    private void dropSlot(long address) {
-        cachedAddresses.remove(address);
-        if (lentAddresses.remove(address)) {
-            lentBytes -= getSlot(address).capacity;
+    @Override
+    public void drop(long segmentId, List<Range> ranges, Callback<Map<Range, Integer>> callback) {
+        SimulatedFile file = files.getOrDefault(segmentId, new SimulatedFile());
+        Map<Range, Integer> residentBytes = new LinkedHashMap<>();
+        for (Range range : ranges) {
+            pageCache.dropCleanPages(file, range);
+            residentBytes.put(range, file.cached.countBytes(range));
         }
-        Runnable onComplete = evictions.remove(address);
-        if (onComplete != null) {
-            onComplete.run();
+        residentBytes.values().removeIf(bytes -> bytes == 0);
+        node.process.scheduleWork(() -> callback.onSuccess(residentBytes));
+    }
+
+    @Override
+    public void findResidentPages(long segmentId, int[] offsets, Callback<boolean[]> callback) {
+        boolean[] resident = new boolean[offsets.length];
+        for (int index = 0; index < offsets.length; index++) {
+            resident[index] = isResident(segmentId, offsets[index]);
+        }
+        node.process.scheduleWork(() -> callback.onSuccess(resident));
+    }
+
+    @Override
+    public boolean isResident(long segmentId, int offset) {
+        SimulatedFile file = files.get(segmentId);
+        return file != null && file.cached.contains(offset);
+    }
+
+    @Override
+    public void punch(long segmentId, List<Range> ranges, Callback<Boolean> callback) {
+        runFileCall(segmentId, callback, (file, reply) -> {
+            ranges.forEach(range -> freeRange(file, range));
+            reply.onSuccess(true);
+        });
+    }
+
+    @Override
+    public void unlink(long segmentId, Callback<Boolean> callback) {
+        runDeviceCall(callback, reply -> {
+            removeFile(segmentId);
+            reply.onSuccess(true);
+        });
+    }
+
+    /** Runs {@code call} now, and passes its result to the calling process as a later task. */
+    private <T> void runCall(Callback<T> callback, Consumer<Callback<T>> call) {
+        SimulatedProcess process = node.process;
+        Callback<T> reply = Callback.of(
+                result -> process.scheduleWork(() -> callback.onSuccess(result)),
+                failure -> process.scheduleWork(() -> callback.onFailure(failure)));
+        if (failing) {
+            reply.onFailure(DEVICE_ERROR);
+        } else {
+            call.accept(reply);
+        }
+    }
+
+    private <T> void runDeviceCall(Callback<T> callback, Consumer<Callback<T>> call) {
+        SimulatedProcess process = node.process;
+        if (hanging) {
+            blockedCalls.add(() -> process.schedule(0, () -> runDeviceCall(callback, call)));
+        } else {
+            runCall(callback, call);
+        }
+    }
+
+    private <T> void runFileCall(long segmentId, Callback<T> callback, BiConsumer<SimulatedFile, Callback<T>> call) {
+        runDeviceCall(callback, reply -> {
+            SimulatedFile file = files.get(segmentId);
+            if (file == null) {
+                reply.onFailure(MISSING_FILE);
+            } else {
+                call.accept(file, reply);
+            }
+        });
+    }
+
+    private Map<Long, Integer> listLengths() {
+        Map<Long, Integer> lengths = new LinkedHashMap<>();
+        files.forEach((segmentId, file) -> lengths.put(segmentId, file.length));
+        return lengths;
+    }
+
+    private Attachment createAttachment() {
+        return new Attachment("device", "file system", false, createSample());
+    }
+
+    private Sample createSample() {
+        return new Sample(node.hardware.diskBytes(), getAvailableBytes(), Long.MAX_VALUE, device.getCounters());
+    }
+
+    private void appendSlot(SimulatedFile file, Content content) {
+        Range range = new Range(file.length, DiskStore.getSlotBytes(content.length()));
+        file.slots.put(range.offset(), new Slot(range, content));
+        file.length = range.getEnd();
+        usedBytes += range.length();
+        node.audit.addCopies(content, 1);
+        pageCache.writePages(file, range);
+    }
+
+    private void removeFile(long segmentId) {
+        SimulatedFile file = files.remove(segmentId);
+        if (file != null) {
+            freeRange(file, file.getWholeRange());
+            file.length = 0;
+        }
+    }
+
+    private void freeRange(SimulatedFile file, Range range) {
+        pageCache.discardPages(file, range);
+        for (Slot slot : file.listSlots(range)) {
+            file.slots.remove(slot.range.offset());
+            usedBytes -= slot.range.length();
+            lastFreeNanos = node.queue.getNanos();
+            node.audit.addCopies(slot.content, -1);
+        }
+    }
+
+    private void corruptSlot(Slot slot) {
+        node.audit.addCopies(slot.content, -1);
+        slot.content = slot.content.flipByte(node.queue.random);
+        node.audit.addCopies(slot.content, 1);
+    }
+
+    private void forRandomSlots(double probability, BiConsumer<SimulatedFile, Slot> action) {
+        for (SimulatedFile file : files.values()) {
+            file.slots.values().stream()
+                    .filter(slot -> node.queue.drawBoolean(probability))
+                    .forEach(slot -> action.accept(file, slot));
         }
     }
 }

@@ -23,7 +23,11 @@ public final class SimulatedLog implements MetadataLog {
     /** The tmpfs has no room for a larger log. */
     public boolean full;
 
+    /** The disk slots that the log names as locations of the node's own chunks. */
+    final Set<Long> committedDiskAddresses = new HashSet<>();
+
     private final SimulatedNode node;
+    private boolean compacting;
     private final List<LogRecord> records = new ArrayList<>();
     private final Map<FileKey, FileState> files = new LinkedHashMap<>();
     private final Set<CopyKey> committedCopies = new HashSet<>();
@@ -64,8 +68,8 @@ public final class SimulatedLog implements MetadataLog {
             commitChunks(new FileKey(update.sessionNumber(), update.fileId()), update.chunks(), false);
         } else if (record instanceof LogRecord.StripeCommitted stripe) {
             commitChunks(new FileKey(stripe.sessionNumber(), stripe.fileId()), stripe.members(), true);
-        } else if (record instanceof LogRecord.CopyStored stored) {
-            node.disk.markHeld(stored.address());
+        } else if (record instanceof LogRecord.CopyStored stored && !compacting) {
+            node.getDiskStore().markHeld(stored.address());
         } else if (record instanceof LogRecord.FileDeleted deleted) {
             removeFile(new FileKey(deleted.sessionNumber(), deleted.fileId()));
         } else if (record instanceof LogRecord.SessionClosed closed) {
@@ -91,7 +95,9 @@ public final class SimulatedLog implements MetadataLog {
         Map<FileKey, FileState> expectedFiles = new HashMap<>(files);
         records.clear();
         List.copyOf(files.keySet()).forEach(this::removeFile);
+        compacting = true;
         snapshot.accept(this::applyRecord);
+        compacting = false;
         expectedFiles.forEach((key, expected) -> Violation.check(
                 expected.equals(files.get(key)) || node.dataLossAllowedUntilNanos >= node.queue.getNanos(),
                 "P6: a snapshot of {0} changes {1}",
@@ -154,7 +160,7 @@ public final class SimulatedLog implements MetadataLog {
         } else if (location instanceof Location.MemorySlot slot) {
             updateSet(node.localMemory.committedAddresses, slot.address(), committed);
         } else if (location instanceof Location.LocalDisk slot) {
-            updateSet(node.disk.committedAddresses, slot.address(), committed);
+            updateSet(committedDiskAddresses, slot.address(), committed);
         }
     }
 

@@ -6,6 +6,8 @@ import io.spongepool.core.NodeCore;
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.disk.DiskSettings;
+import io.spongepool.core.disk.SegmentStore;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.EventLog;
@@ -18,14 +20,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's durable state, links and current process, which runs the production {@link NodeCore}. */
 public final class SimulatedNode implements EventLog {
-    /** The sizes of a node's pool, dirty limit and disk, and the disk's rate and seek time. */
-    public record Hardware(long poolBytes, long dirtyBytes, long diskBytes, long diskRate, long seekNanos) {
+    /**
+     * A node's memory and disk.
+     *
+     * @param cacheBytes the page cache above which the kernel reclaims pages
+     */
+    public record Hardware(
+            long poolBytes, long dirtyBytes, long cacheBytes, long diskBytes, long diskRate, long seekNanos) {
         /** A kernel with default settings throttles writers at this share of the available memory. */
         public static final double DIRTY_RATIO = 0.15;
 
-        /** A node whose disk does not seek. */
+        /** A node whose disk does not seek, and whose kernel reclaims pages only in a fault. */
         public Hardware(long poolBytes, long dirtyBytes, long diskBytes, long diskRate) {
-            this(poolBytes, dirtyBytes, diskBytes, diskRate, 0);
+            this(poolBytes, dirtyBytes, Long.MAX_VALUE, diskBytes, diskRate, 0);
         }
 
         /** A node whose kernel lets the whole pool be dirty. */
@@ -34,6 +41,7 @@ public final class SimulatedNode implements EventLog {
         }
     }
 
+    private static final long MIN_MEASURED_DISK_BYTES = 16 << 20;
     private static final boolean TRACE = Boolean.getBoolean("spongepool.trace");
 
     public final EventQueue queue;
@@ -77,6 +85,7 @@ public final class SimulatedNode implements EventLog {
     final RateQueue ingress;
     private final SimulatedNetwork network;
     private @Nullable NodeCore core;
+    private @Nullable AuditedDiskStore diskStore;
 
     public SimulatedNode(
             EventQueue queue, SimulatedNetwork network, NodeInfo info, CoreSettings settings, Hardware hardware) {
@@ -87,8 +96,7 @@ public final class SimulatedNode implements EventLog {
         this.hardware = hardware;
         this.localMemory = new SimulatedMemory(this, settings.getStagingBytes());
         this.lendLimitBytes = hardware.poolBytes();
-        this.disk = new SimulatedDisk(
-                this, hardware.diskBytes(), new SimulatedDevice(queue, hardware.diskRate(), hardware.seekNanos()));
+        this.disk = new SimulatedDisk(this);
         this.log = new SimulatedLog(this);
         this.egress = new RateQueue(queue, settings.getLinkBytesPerSecond());
         this.ingress = new RateQueue(queue, settings.getLinkBytesPerSecond());
@@ -99,6 +107,8 @@ public final class SimulatedNode implements EventLog {
     public void start() {
         process = new SimulatedProcess(this);
         audit.onRestart();
+        diskStore = new AuditedDiskStore(
+                this, new SegmentStore(List.of(disk), createDiskSettings(), process, queue.random.split(), this));
         core = new NodeCore(
                 info,
                 settings,
@@ -107,7 +117,7 @@ public final class SimulatedNode implements EventLog {
                         queue.random.split(),
                         (address, message) -> network.send(this, address, message),
                         localMemory,
-                        disk,
+                        diskStore,
                         cleanCopies,
                         log,
                         process,
@@ -136,9 +146,33 @@ public final class SimulatedNode implements EventLog {
         return Math.max(8L * settings.getChunkBytes(), Math.min(hardware.dirtyBytes(), backingBytes));
     }
 
+    /** The kernel's limit applies to the whole machine, so it is never as low as a few simulated chunks. */
+    long getKernelDirtyLimitBytes() {
+        return Math.max(8L * settings.getChunkBytes(), hardware.dirtyBytes());
+    }
+
+    AuditedDiskStore getDiskStore() {
+        return requireNonNull(diskStore);
+    }
+
+    /** The store measures the rate unless the disk is too small for its probe. */
+    private DiskSettings createDiskSettings() {
+        return new DiskSettings(
+                Long.MAX_VALUE,
+                0,
+                hardware.diskBytes() < MIN_MEASURED_DISK_BYTES ? hardware.diskRate() : 0,
+                100,
+                settings.getBackingTime().multipliedBy(28).dividedBy(50));
+    }
+
+    /** Returns the page cache that other nodes' chunks in the memory tier really occupy. */
+    public long getLentCacheBytes() {
+        return disk.pageCache.getLentBytes();
+    }
+
     /** Returns the memory that the node really lends. */
     public long getLentBytes() {
-        return disk.getLentBytes() + cleanCopies.getUsedBytes();
+        return getLentCacheBytes() + cleanCopies.getUsedBytes();
     }
 
     /** Returns whether {@code owner} counts on a copy that this node cannot serve, because it is down or has lost it. */

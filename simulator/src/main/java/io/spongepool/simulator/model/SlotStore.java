@@ -59,8 +59,7 @@ public abstract class SlotStore implements ChunkStore {
 
     /** Returns whether any slot has bytes or parity of {@code source}. */
     public boolean containsSource(long source) {
-        return slots.values().stream()
-                .anyMatch(slot -> slot.content.edges().get(0).source() == source);
+        return slots.values().stream().anyMatch(slot -> slot.content.hasSource(source));
     }
 
     public void erase() {

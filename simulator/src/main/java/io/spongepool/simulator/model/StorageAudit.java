@@ -94,7 +94,7 @@ final class StorageAudit {
 
     /** The counter is exact. Only the chunk of an unanswered put may be in either the counter or the store alone. */
     private void checkLentBytes(long countedBytes) {
-        long expectedBytes = node.disk.getReportedLentBytes() + node.cleanCopies.getUsedBytes();
+        long expectedBytes = node.getDiskStore().getLentBytes() + node.cleanCopies.getUsedBytes();
         Violation.check(
                 Math.abs(countedBytes - expectedBytes) <= unansweredPutBytes,
                 "Accounting: {0} counts {1} lent bytes but has {2}",

@@ -18,6 +18,7 @@ import io.spongepool.core.owner.peer.WorkingSet;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.protocol.Tier;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +37,13 @@ public final class CleanCopyTable {
     /** Beyond this many unanswered puts the link is the limit, and a copy would gain nothing. */
     private static final int MAX_PUT_COUNT = 32;
 
+    private static final int NEIGHBOR_COUNT = 3;
+
     /** Where a chunk's clean copy is, and the tier that it saves a read. */
     public record Copy(NodeInfo holder, long sequence, Tier replacedTier) {}
 
-    /** The copies of one file, which holders know as a group. */
-    private record Group(long id, Map<Chunk, Copy> copies, Set<NodeInfo> holders) {}
+    /** The copies of one file, which holders know as a group. {@code sentIndexes} has lost ones too. */
+    private record Group(long id, Map<Chunk, Copy> copies, BitSet sentIndexes, Set<NodeInfo> holders) {}
 
     private static final class HolderGroups {
         final Set<Long> groupIds = new LinkedHashSet<>();
@@ -89,8 +93,10 @@ public final class CleanCopyTable {
                 WeightedDraw.draw(context.environment.random(), candidates, candidate -> getWeight(candidate, chunk));
         Copy copy = new Copy(holder.getNode(), identity.allocateSequence(), replacedTier);
         Group group = groups.computeIfAbsent(
-                chunk.getFile(), unused -> new Group(copy.sequence(), new HashMap<>(), new LinkedHashSet<>()));
+                chunk.getFile(),
+                unused -> new Group(copy.sequence(), new HashMap<>(), new BitSet(), new LinkedHashSet<>()));
         group.copies().put(chunk, copy);
+        group.sentIndexes().set(chunk.getIndex());
         group.holders().add(copy.holder());
         groupsByHolder
                 .computeIfAbsent(copy.holder(), unused -> new HolderGroups())
@@ -139,6 +145,21 @@ public final class CleanCopyTable {
                         || holders.getOrCreate(copy.holder()).isSuspect(context.getNanos())
                 ? null
                 : copy;
+    }
+
+    /** Returns whether the chunks that follow {@code chunk} on its disk have copies, so that reading ahead is waste. */
+    public boolean precedesCopies(Chunk chunk) {
+        Group group = groups.get(chunk.getFile());
+        return group != null
+                && !chunk.isParity()
+                && group.sentIndexes().get(chunk.getIndex())
+                && IntStream.iterate(
+                                group.sentIndexes().nextSetBit(chunk.getIndex() + 1),
+                                index -> index >= 0,
+                                index -> group.sentIndexes().nextSetBit(index + 1))
+                        .limit(NEIGHBOR_COUNT)
+                        .anyMatch(index -> group.copies()
+                                .containsKey(chunk.getFile().getChunks().get(index)));
     }
 
     /** Frees the copy of {@code chunk}, if it has one. */

@@ -54,6 +54,7 @@ public final class DestinationSelector {
         int congestionVotes = 0;
         long diskBytesPerSecond = 0;
         for (RemoteHolder holder : workingSet.getMembers()) {
+
             if (holder.isSuspect(context.getNanos())
                     || !request.fits(holder)
                     || (holder.isDiskBusy() && !busyAllowed)) {
@@ -88,8 +89,15 @@ public final class DestinationSelector {
         long smallBytes = Durations.getBytesIn(
                 context.settings.getBackingTime().toNanos(),
                 context.environment.disk().getWriteBytesPerSecond());
-        long bytes = session.estimateTotalBytes();
-        return bytes < smallBytes || context.settings.isTierOrderStrict() ? Priority.URGENT : bytes;
+        long writtenBytes = session.getTotalWrittenBytes();
+        if (Math.max(writtenBytes, session.getExpectedBytes()) < smallBytes || context.settings.isTierOrderStrict()) {
+            return Priority.URGENT;
+        }
+        // The multiplier spreads similar hash codes over the high bits.
+        return Priority.ofSession(
+                writtenBytes,
+                session.getExpectedBytes(),
+                session.getDescriptor().id().hashCode() * 0x9e3779b97f4a7c15L);
     }
 
     /** Opens the connections and refreshes the loads that the next placements need. */
@@ -124,7 +132,10 @@ public final class DestinationSelector {
             return localOpen ? local : (localSpace ? Destination.Local.WAIT : Destination.Local.NO_SPACE);
         }
         RemoteHolder holder = chooser.chooseHolder(holders, request);
-        boolean inMemory = holder != null && request.fitsMemoryOf(holder);
+        // A congested holder writes every chunk anyway, and parity need not occupy its memory afterwards.
+        boolean inMemory = holder != null
+                && request.fitsMemoryOf(holder)
+                && !(chunk.isParity() && holder.isCongested() && !context.settings.isTierOrderStrict());
         // The planner has chosen the holders for a new stripe. A repair or a drain waits for none of them.
         boolean placement = purpose == Move.Purpose.STRIPE_PLACEMENT;
         if (!placement && localOpen && (holder == null || !inMemory || holder.isCongested())) {

@@ -13,6 +13,7 @@ public final class StripeWindow {
     private final NodeContext context;
     private final ByteCounter inFlightBytes = new ByteCounter("stripes in flight");
     private long bytesPerSecond;
+    private double storedFraction = 1;
     private long lastEventNanos;
     private long sampleNanos;
     private long sampleBytes;
@@ -22,16 +23,15 @@ public final class StripeWindow {
         this.bytesPerSecond = context.settings.getLinkBytesPerSecond();
     }
 
-    /** Returns the rate over the time in which any stripe was in flight. */
+    /** Returns the rate of stored bytes over the time in which any stripe was in flight. */
     long getBytesPerSecond() {
         advanceClock();
         // Stripes that have stalled would otherwise keep their last rate.
-        return Math.max(
-                1,
-                sampleNanos < 4 * SAMPLE_NANOS
-                        ? bytesPerSecond
-                        : Math.min(bytesPerSecond, (long)
-                                ((double) (sampleBytes + inFlightBytes.get()) * Durations.SECOND / sampleNanos)));
+        double rate = sampleNanos < 4 * SAMPLE_NANOS
+                ? bytesPerSecond
+                : Math.min(
+                        bytesPerSecond, (double) (sampleBytes + inFlightBytes.get()) * Durations.SECOND / sampleNanos);
+        return Math.max(1, (long) (rate * storedFraction));
     }
 
     boolean isOpen() {
@@ -48,7 +48,9 @@ public final class StripeWindow {
         inFlightBytes.add(bytes);
     }
 
-    public void onFinish(long bytes) {
+    /** {@code storedBytes} are the same {@code bytes} after compression. */
+    public void onFinish(long bytes, long storedBytes) {
+        storedFraction += ((double) storedBytes / bytes - storedFraction) / 8;
         advanceClock();
         inFlightBytes.subtract(bytes);
         sampleBytes += bytes;

@@ -182,11 +182,13 @@ public final class CopyReader {
                         transfer.finish();
                         callback.onFailure(failure);
                     });
-            if (range.chunk().getLocation().equals(slot)) {
-                context.environment.disk().read(slot.address(), range.offset(), range.length(), completion);
-            } else {
+            if (!range.chunk().getLocation().equals(slot)) {
                 // The slot was freed during the wait, and may hold another chunk by now.
                 context.schedule(0, () -> completion.onFailure(CANCELED));
+            } else if (cleanCopies.precedesCopies(range.chunk())) {
+                context.environment.disk().readCached(slot.address(), range.offset(), range.length(), completion);
+            } else {
+                context.environment.disk().read(slot.address(), range.offset(), range.length(), completion);
             }
         });
     }

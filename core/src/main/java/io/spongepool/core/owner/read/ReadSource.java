@@ -25,7 +25,7 @@ final class ReadSource {
             lastProgressNanos = context.getNanos();
             long latencyNanos = lastProgressNanos - startNanos;
             meanLatencyNanos += (latencyNanos - meanLatencyNanos) / 4;
-            peakLatencyNanos = Math.max(latencyNanos, peakLatencyNanos - peakLatencyNanos / 8);
+            peakLatencyNanos = Math.max(latencyNanos, peakLatencyNanos - peakLatencyNanos / 16);
             window.releaseBytes(length);
         }
     }
@@ -73,7 +73,7 @@ final class ReadSource {
         return Math.max(meanLatencyNanos, getOldestAgeNanos());
     }
 
-    /** Returns about the highest latency among the last 8 reads and the pending ones. */
+    /** Returns about the highest latency among the last 16 reads, which outlast a read-ahead, and the pending ones. */
     long getPeakLatencyNanos() {
         return Math.max(peakLatencyNanos, getOldestAgeNanos());
     }

@@ -131,9 +131,14 @@ public final class Session {
         expectedBytes = bytes;
     }
 
-    /** Returns the bytes that the session has written or, if that is more, has announced. */
-    public long estimateTotalBytes() {
-        return Math.max(expectedBytes, writtenBytes.getTotal() + taskUsage.writtenBytes());
+    /** Returns the bytes that the session has announced, or 0. */
+    public long getExpectedBytes() {
+        return expectedBytes;
+    }
+
+    /** Includes the bytes in the task's own files. */
+    public long getTotalWrittenBytes() {
+        return writtenBytes.getTotal() + taskUsage.writtenBytes();
     }
 
     public GrantRequest getTaskUsage() {

@@ -212,8 +212,15 @@ public final class StagingFlusher {
         }
         long bytes = totalLength;
         placement.getWindow().onStart(bytes);
-        Callback<Stripe> completion =
-                trackPlacement(chunks, () -> placement.getWindow().onFinish(bytes));
+        Callback<Stripe> completion = trackPlacement(
+                chunks,
+                () -> placement
+                        .getWindow()
+                        .onFinish(
+                                bytes,
+                                chunks.stream()
+                                        .mapToLong(Chunk::getStoredLength)
+                                        .sum()));
         new StripePlacement(mover, chunks, Callback.of(completion::onSuccess, failure -> {
                     if (!file.isDeleted()) {
                         placement.recordStripeAbort();

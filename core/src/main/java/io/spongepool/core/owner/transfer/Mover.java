@@ -243,7 +243,10 @@ public final class Mover {
                         target,
                         LeaseRenewer.getLeaseMillis(context.settings),
                         chunk.getChecksum(),
-                        StreamIds.getRemoteStreamId(chunk, cleanCopies.hasCopy(chunk), context.settings),
+                        StreamIds.getRemoteStreamId(
+                                chunk,
+                                cleanCopies.hasCopy(chunk) || (chunk.isParity() && target == PutTarget.DISK),
+                                context.settings),
                         destination.priority(),
                         move.getData().share()),
                 RequestTable.DATA_TIMEOUT_NANOS,

@@ -1,0 +1,181 @@
+package io.spongepool.simulator.model;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Payload;
+import io.spongepool.core.disk.DiskAddress;
+import io.spongepool.core.port.DiskStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Passes one process's calls to the production store, checks them, and counts the lent bytes that they imply. */
+final class AuditedDiskStore implements DiskStore {
+    private final SimulatedNode node;
+    private final DiskStore store;
+    private final Set<Long> evictedAddresses = new HashSet<>();
+
+    /** The slots of other nodes' chunks in the memory tier, until they are freed or reported as evicted. */
+    private final Set<Long> lentAddresses = new HashSet<>();
+
+    private long lentBytes;
+
+    AuditedDiskStore(SimulatedNode node, DiskStore store) {
+        this.node = node;
+        this.store = store;
+    }
+
+    long getLentBytes() {
+        return lentBytes;
+    }
+
+    /** Counts a newly stored chunk of another node as lent, unless it is on its way to the disk tier. */
+    void markHeld(long address) {
+        if (!evictedAddresses.contains(address)) {
+            setLent(address, true);
+            node.disk.markLent(address);
+        }
+    }
+
+    @Override
+    public void write(Payload data, long streamId, Callback<Long> callback) {
+        Violation.check(
+                store.getUnwrittenBytes() < node.getMaxUnwrittenBytes(),
+                "P7: {0} adds to {1} bytes that the kernel cannot drop",
+                node.info,
+                store.getUnwrittenBytes());
+        store.write(data, streamId, callback);
+    }
+
+    @Override
+    public void evict(long address, boolean urgent, Runnable onComplete) {
+        Violation.check(evictedAddresses.add(address), "Accounting: slot {0} is evicted twice", address);
+        node.lastEvictionNanos = node.queue.getNanos();
+        store.evict(address, urgent, () -> {
+            setLent(address, false);
+            onComplete.run();
+        });
+    }
+
+    @Override
+    public void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback) {
+        store.findEvictedSlots(addresses, evicted -> {
+            // The caller waits for the end of an eviction that it has started meanwhile.
+            evicted.stream()
+                    .filter(address -> !evictedAddresses.contains(address))
+                    .forEach(address -> setLent(address, false));
+            callback.accept(evicted);
+        });
+    }
+
+    /** Only a holder's restore asks this. */
+    @Override
+    public boolean isCached(long address) {
+        boolean cached = store.isCached(address);
+        if (cached) {
+            markHeld(address);
+        }
+        return cached;
+    }
+
+    @Override
+    public void free(long address, int capacity) {
+        Violation.check(
+                DiskAddress.decode(address).length() == capacity,
+                "Accounting: slot {0} is freed with another capacity",
+                address);
+        Violation.check(
+                !node.log.committedDiskAddresses.contains(address),
+                "P6: slot {0} is freed while the log names it",
+                address);
+        setLent(address, false);
+        evictedAddresses.remove(address);
+        store.free(address, capacity);
+    }
+
+    private void setLent(long address, boolean lent) {
+        if (lent ? lentAddresses.add(address) : lentAddresses.remove(address)) {
+            lentBytes += (lent ? 1L : -1L) * DiskAddress.decode(address).length();
+        }
+    }
+
+    @Override
+    public void setListener(Listener listener) {
+        store.setListener(listener);
+    }
+
+    @Override
+    public void readCached(long address, int offset, int length, Callback<Payload> callback) {
+        store.readCached(address, offset, length, callback);
+    }
+
+    @Override
+    public boolean isInFailedDirectory(long address) {
+        return store.isInFailedDirectory(address);
+    }
+
+    @Override
+    public void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes, long spareBytes) {
+        store.setCacheLimits(writeBackThresholdBytes, readAheadBytes, spareBytes);
+    }
+
+    @Override
+    public void setExternalBytes(long bytes) {
+        store.setExternalBytes(bytes);
+    }
+
+    @Override
+    public long getUndroppedBytes() {
+        return store.getUndroppedBytes();
+    }
+
+    @Override
+    public long getUnwrittenBytes() {
+        return store.getUnwrittenBytes();
+    }
+
+    @Override
+    public long getMaxUnwrittenBytes() {
+        return store.getMaxUnwrittenBytes();
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return store.getAvailableBytes();
+    }
+
+    @Override
+    public long getLendableBytes() {
+        return store.getLendableBytes();
+    }
+
+    @Override
+    public long getWriteBytesPerSecond() {
+        return store.getWriteBytesPerSecond();
+    }
+
+    @Override
+    public int countFailedDirectories() {
+        return store.countFailedDirectories();
+    }
+
+    @Override
+    public boolean isContended() {
+        return store.isContended();
+    }
+
+    @Override
+    public void read(long address, int offset, int length, Callback<Payload> callback) {
+        store.read(address, offset, length, callback);
+    }
+
+    @Override
+    public boolean restore(long address, int capacity) {
+        return store.restore(address, capacity);
+    }
+
+    @Override
+    public void finishRestore() {
+        store.finishRestore();
+    }
+}
