@@ -10,6 +10,7 @@ import io.spongepool.bench.testbed.EmulatedDisk;
 import io.spongepool.bench.testbed.Testbed;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -34,7 +35,8 @@ final class DiskUsage {
         Concurrency.runConcurrently(testbed.nodes, node -> {
             if (node.diskJobReaderCount() > 0 && !testbed.getEmulatedDisks(node).isEmpty()) {
                 EmulatedDisk disk = testbed.getEmulatedDisks(node).get(0);
-                jobs.put(disk, new DiskJob(disk, node.diskJobReaderCount()));
+                jobs.put(
+                        disk, new DiskJob(disk, node, node.scanRate() > 0 ? testbed.admitProcess(node, 0) : List.of()));
             }
         });
         if (!testbed.scenario.delaysDiskJobs()) {

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
  * @param memoryBytes its idle memory beyond the headroom
  * @param linkRate bytes per second, or 0 for no limit
  * @param diskJobReaderCount the readers of another job on its first disk
+ * @param scanRate the rate at which that job reads through the page cache, or 0 if it reads directly and without pause
  */
 public record NodeSpec(
         int index,
@@ -22,7 +23,8 @@ public record NodeSpec(
         long linkRate,
         int diskCount,
         DiskSpec disk,
-        int diskJobReaderCount) {
+        int diskJobReaderCount,
+        long scanRate) {
     /** The default group of tasks, and the group on which an engine job runs. */
     public static final String OWNER_GROUP = "owners";
 
@@ -64,6 +66,7 @@ public record NodeSpec(
             int diskCount = properties.getCount(prefix + "disks", properties.getCount("nodes.disks", 1, 1, 64), 1, 64);
             boolean diskJob = properties.getFlag(prefix + "disk-job", false);
             int readerCount = properties.getCount(prefix + "disk-job-readers", 1, 1, 64);
+            long scanRate = properties.parseValue(prefix + "disk-job-scan-rate", "0", Units::parseRate);
             long ownTaskBytes = properties.getSize(prefix + "own-task", "0", MAX_OWN_TASK_BYTES);
             for (int index = 0; index < count; index++) {
                 DiskSpec disk = new DiskSpec(
@@ -86,7 +89,8 @@ public record NodeSpec(
                         link.getValue(index, count),
                         diskCount,
                         disk.readAheadBytes() == AUTOMATIC_READ_AHEAD ? disk.chooseReadAhead(availableBytes) : disk,
-                        diskJob ? readerCount : 0));
+                        diskJob ? readerCount : 0,
+                        scanRate));
             }
         }
         if (nodes.isEmpty()) {

@@ -26,7 +26,8 @@ public record TaskSpec(
         boolean waitsForFaults,
         boolean waitsForRedundancy,
         int threadCount,
-        long warmUpMillis) {
+        long warmUpMillis,
+        boolean hintsSize) {
     private static final int MAX_CALL_BYTES = 1 << 20;
 
     /** What fits in the heap of a task. */
@@ -71,7 +72,8 @@ public record TaskSpec(
                 false,
                 false,
                 1,
-                0);
+                0,
+                false);
     }
 
     /** Returns the group of the task that is named {@code taskName}. */
@@ -99,7 +101,8 @@ public record TaskSpec(
                 waitsForFaults,
                 waitsForRedundancy,
                 threadCount,
-                warmUpMillis);
+                warmUpMillis,
+                hintsSize);
     }
 
     static List<TaskSpec> parseAll(ScenarioProperties properties, List<NodeSpec> nodes) {
@@ -149,7 +152,8 @@ public record TaskSpec(
                         properties.getCount(key.apply("threads"), 1, 1, 256),
                         properties
                                 .parseValue(key.apply("warm-up"), "0s", Units::parseDuration)
-                                .toMillis()));
+                                .toMillis(),
+                        properties.getFlag(key.apply("size-hint"), false)));
             }
         }
         tasks.forEach(TaskSpec::checkLimits);

@@ -16,8 +16,14 @@ final class SpongepoolStore implements SpillStore {
     private final SpillSession session;
     private final Map<Integer, SpillFile> files = new ConcurrentHashMap<>();
 
-    SpongepoolStore(Path socket, String taskName) throws IOException {
+    /** {@code expectedBytes} is 0 for no size hint. */
+    SpongepoolStore(Path socket, String taskName, long expectedBytes) throws IOException {
         session = SpillSession.open(socket, taskName);
+        try {
+            session.setExpectedBytes(expectedBytes);
+        } catch (NoSuchMethodError expected) {
+            // The client of an earlier release, under --home, takes no hints.
+        }
     }
 
     @Override

@@ -111,7 +111,9 @@ public final class TaskMain implements Workload.Checkpoints {
 
     private Workload.StoreFactory createStoreFactory(Store store, List<String> addresses) throws IOException {
         return switch (store) {
-            case SPONGEPOOL -> () -> new SpongepoolStore(Path.of(addresses.get(0)), task.name());
+            case SPONGEPOOL ->
+                () -> new SpongepoolStore(
+                        Path.of(addresses.get(0)), task.name(), task.hintsSize() ? task.sizeBytes() : 0);
             case VALKEY -> () -> new ValkeyStore(addresses, task.name());
             case HDFS -> {
                 SpillStore hdfs = new HdfsStore(HdfsStore.connect(addresses.get(0)), task.name());

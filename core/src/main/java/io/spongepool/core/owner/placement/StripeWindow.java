@@ -28,9 +28,10 @@ public final class StripeWindow {
         advanceClock();
         // Stripes that have stalled would otherwise keep their last rate.
         double rate = sampleNanos < 4 * SAMPLE_NANOS
-                ? bytesPerSecond
+                ? (double) bytesPerSecond
                 : Math.min(
-                        bytesPerSecond, (double) (sampleBytes + inFlightBytes.get()) * Durations.SECOND / sampleNanos);
+                        (double) bytesPerSecond,
+                        (double) (sampleBytes + inFlightBytes.get()) * Durations.SECOND / sampleNanos);
         return Math.max(1, (long) (rate * storedFraction));
     }
 
