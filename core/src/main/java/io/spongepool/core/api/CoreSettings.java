@@ -117,6 +117,11 @@ public interface CoreSettings {
         return Long.MAX_VALUE;
     }
 
+    /** Returns the configured cap on the pool. */
+    default long getMaxPoolBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns whether any disk directory is configured. */
     default boolean hasDisks() {
         return true;

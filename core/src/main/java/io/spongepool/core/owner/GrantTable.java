@@ -36,11 +36,12 @@ final class GrantTable implements GrantService {
     /** A grant that is not used yet counts toward the quotas, so it is at most this part of each. */
     private static final int QUOTA_DIVISOR = 32;
 
-    /** By default the kernel writes a page 30 to 35 s after it has become dirty, and the backing time is 50 s. */
-    private static final int WRITE_BACK_PERCENT = 70;
-
     private final NodeContext context;
     private final CoreSettings settings;
+
+    /** With the defaults, the 35 s after which the kernel has written a dirty page. */
+    private final long writeBackNanos;
+
     private final Capacity capacity;
     private final SessionTable sessions;
     private final TotalQuota quota;
@@ -50,6 +51,7 @@ final class GrantTable implements GrantService {
     GrantTable(NodeContext context, Capacity capacity, SessionTable sessions, TotalQuota quota) {
         this.context = context;
         this.settings = context.settings;
+        this.writeBackNanos = settings.getBackingTime().toNanos() / 10 * 7;
         this.capacity = capacity;
         this.sessions = sessions;
         this.quota = quota;
@@ -80,7 +82,7 @@ final class GrantTable implements GrantService {
         }
         // The node cannot check the task's figure, so it believes no more than it could have granted.
         grant.allocatedBytes =
-                Math.min(request.allocatedBytes(), Math.max(session.getGrantedBytes(), capacity.getPoolLimitBytes()));
+                Math.min(request.allocatedBytes(), Math.max(session.getGrantedBytes(), getSmallSpillPoolBytes()));
         session.setTaskUsage(request);
         session.setExpectedBytes(request.expectedBytes());
         applyGrant(session, grant);
@@ -109,7 +111,7 @@ final class GrantTable implements GrantService {
 
     /** Returns what a session gets although large spills have filled the pool. Small spills may overfill it by a quarter. */
     private long getGuaranteedBytes() {
-        long poolBytes = capacity.getPoolLimitBytes();
+        long poolBytes = getSmallSpillPoolBytes();
         long bytes = Math.min(
                 poolBytes / POOL_DIVISOR,
                 Math.max(MIN_STEP_BYTES, (poolBytes + poolBytes / 4 - totalBytes.memoryBytes()) / 2));
@@ -119,6 +121,13 @@ final class GrantTable implements GrantService {
         bytes = Math.min(bytes, Math.min(MAX_INITIAL_BYTES, getSmallestQuotaBytes() / QUOTA_DIVISOR));
         // Rounded, so that the published figure seldom changes.
         return Math.min(settings.getShortCircuitBytes(), Long.highestOneBit(bytes));
+    }
+
+    /** Where memory is short, small spills use the headroom as local files would, with up to half the dirty limit each. */
+    private long getSmallSpillPoolBytes() {
+        return Math.max(
+                capacity.getPoolLimitBytes(),
+                Math.min(settings.getMaxPoolBytes(), capacity.getDirtyLimitBytes() * (POOL_DIVISOR / 2)));
     }
 
     private long computeMaxBytes(Session session, Grant grant) {
@@ -145,8 +154,7 @@ final class GrantTable implements GrantService {
         session.setGrantedBytes(grantedBytes);
         // Most sessions never use their guaranteed bytes.
         long memoryBytes = grant.guaranteed ? grant.allocatedBytes : grantedBytes;
-        boolean onDisk = context.getNanos() - grant.lastWriteNanos
-                > settings.getBackingTime().toNanos() / 100 * WRITE_BACK_PERCENT;
+        boolean onDisk = context.getNanos() - grant.lastWriteNanos > writeBackNanos;
         setCharge(
                 grant,
                 new TaskBytes(memoryBytes, grant.allocatedBytes, memoryBytes - (onDisk ? grant.allocatedBytes : 0)));

@@ -86,6 +86,11 @@ public final class Capacity {
         return poolLimitBytes;
     }
 
+    /** Returns the unwritten bytes at which the kernel throttles writers. */
+    public long getDirtyLimitBytes() {
+        return budget.getDirtyLimitBytes();
+    }
+
     /** Returns false until the first limit is set. Restored chunks are not evicted before that. */
     public boolean isPoolLimitKnown() {
         return poolLimitKnown;

@@ -34,6 +34,10 @@ final class ReleaseBudget {
         applyTarget();
     }
 
+    long getDirtyLimitBytes() {
+        return dirtyLimitBytes;
+    }
+
     void setSpareBytes(long bytes) {
         spareBytes = bytes;
         applyTarget();

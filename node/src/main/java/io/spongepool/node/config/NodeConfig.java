@@ -219,6 +219,11 @@ public final class NodeConfig implements CoreSettings {
     }
 
     @Override
+    public long getMaxPoolBytes() {
+        return getLimit(Settings.MEMORY_SIZE);
+    }
+
+    @Override
     public boolean hasDisks() {
         return !get(Settings.DISK_DIRECTORIES).isEmpty();
     }

@@ -76,8 +76,7 @@ final class PipeListener implements AutoCloseable {
 
     private void createDirectory() throws IOException {
         Files.createDirectories(directory);
-        if (Files.isSymbolicLink(directory)
-                || !Files.getAttribute(directory, "unix:uid").equals(nodeUserId)) {
+        if (!FileModes.isOwnDirectory(directory)) {
             throw new IOException(directory + " is a link or belongs to another user; remove it");
         }
         FileModes.setMode(directory, 0700);

@@ -71,12 +71,12 @@ final class TaskDirectory {
             LOGGER.debug("Tasks cannot use {}", path, e);
             state = State.UNUSABLE;
         }
-        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(path)) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(path)) {
+            if (FileModes.isOwnDirectory(path)) {
                 files.forEach(file -> removeIfDead(file, openSessions, endedSessions));
-            } catch (IOException | DirectoryIteratorException e) {
-                LOGGER.debug("Cannot list {}", path, e);
             }
+        } catch (IOException | DirectoryIteratorException e) {
+            LOGGER.debug("Cannot list {}", path, e);
         }
     }
 
@@ -85,7 +85,7 @@ final class TaskDirectory {
         if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
             Files.createDirectory(path);
         }
-        if (Files.isSymbolicLink(path) || !Files.getOwner(path).equals(Files.getOwner(Path.of("/proc/self")))) {
+        if (!FileModes.isOwnDirectory(path)) {
             throw new IOException(path + " is a link or belongs to another user");
         }
         FileModes.setMode(path, FileModes.DROP_DIRECTORY);

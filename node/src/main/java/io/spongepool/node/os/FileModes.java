@@ -30,6 +30,13 @@ public final class FileModes {
         Libc.umask(PRIVATE_UMASK);
     }
 
+    /** Returns whether {@code path} is a directory of this process's user, and not a link to one. */
+    public static boolean isOwnDirectory(Path path) throws IOException {
+        return Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
+                && Files.getAttribute(path, "unix:uid", LinkOption.NOFOLLOW_LINKS)
+                        .equals(Libc.geteuid());
+    }
+
     public static int getMode(Path path) throws IOException {
         return (Integer) Files.getAttribute(path, "unix:mode") & PERMISSION_BITS;
     }

@@ -34,6 +34,8 @@ final class Libc {
 
     static native long lseek(int descriptor, long offset, int whence);
 
+    static native int geteuid();
+
     static native int umask(int mask);
 
     static native long getxattr(String path, String name, long value, long size);

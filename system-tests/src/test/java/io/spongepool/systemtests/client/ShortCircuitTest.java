@@ -161,6 +161,18 @@ class ShortCircuitTest {
     }
 
     @Test
+    void grantsSmallSpillsWhenNoMemoryIsLeftForThePool() throws IOException {
+        startCluster(builder -> builder.setting("memory.headroom", "1000t"));
+        assertThat(owner.getMetric("POOL_LIMIT_BYTES")).isZero();
+        try (SpillSession session = openSession()) {
+            verifyFile(writeFile(session, 1, MIB), 1, MIB);
+            assertThat(session.getStatistics().blockedNanos()).isZero();
+            verifyFile(writeFile(session, 2, 32 * MIB), 2, 32 * MIB);
+            assertThat(sumSegmentBytes()).isBetween(6L * MIB, 8L * MIB);
+        }
+    }
+
+    @Test
     void reusesPagesOfDeletedFiles() throws IOException {
         startCluster(builder -> builder.setting("short-circuit.size", "8m"));
         SplittableRandom random = new SplittableRandom(1);
