@@ -31,7 +31,8 @@ final class ComponentSettings {
                 config.getShortCircuitBytes() > 0,
                 config.get(Settings.DISK_DIRECTORIES),
                 config.get(Settings.DISK_RESERVE),
-                config.get(Settings.DISK_MAX_LEND_PERCENT));
+                config.get(Settings.DISK_MAX_LEND_PERCENT),
+                createDiskSettings(config).writeBackDelay());
     }
 
     static PeerSettings createPeerSettings(NodeConfig config) throws ConfigException {

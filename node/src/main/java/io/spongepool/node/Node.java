@@ -139,8 +139,7 @@ final class Node {
         RosterFile rosterFile = new RosterFile(allDirectories);
         nodeCore.getSilentMembers().restoreRoster(rosterFile.readRoster(), rosterFile::writeRoster);
         LocalSettings localSettings = ComponentSettings.createLocalSettings(config);
-        GrantPublisher grantPublisher =
-                new GrantPublisher(localSettings, nodeCore.getGrantService(), disk::getFailureReasons, core);
+        GrantPublisher grantPublisher = new GrantPublisher(localSettings, nodeCore.getGrantService(), disk, core);
         startCore(nodeCore, memoryDirectory);
 
         PoolLimitController poolLimit = PoolLimitController.start(

@@ -66,6 +66,21 @@ public final class SegmentStore implements DiskStore {
         return context.getFailureReasons();
     }
 
+    /** Returns the directories whose page cache may be trusted with bytes that are not on the device yet. */
+    public List<String> listTrustedDirectories() {
+        return context.volumes.stream()
+                .filter(volume -> volume.isHealthy() && !volume.isWriteThrough())
+                .map(volume -> volume.files.getName())
+                .toList();
+    }
+
+    /** Records that a file which the store does not own could not be written to the device of a directory. */
+    public void reportWriteBackFailure(String directoryName, String message) {
+        context.volumes.stream()
+                .filter(volume -> volume.files.getName().equals(directoryName))
+                .forEach(volume -> volume.recordWriteBackFailure(new Failure(Failure.Kind.UNAVAILABLE, message)));
+    }
+
     /** Thread-safe. */
     public boolean hasSlots() {
         return hasSlots;

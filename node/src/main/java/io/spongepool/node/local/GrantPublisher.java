@@ -1,6 +1,7 @@
 package io.spongepool.node.local;
 
 import io.spongepool.core.api.GrantService;
+import io.spongepool.core.disk.SegmentStore;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.storage.TextFiles;
 import io.spongepool.protocol.InitialGrant;
@@ -17,7 +18,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +33,7 @@ public final class GrantPublisher implements AutoCloseable {
 
     private final Path file;
     private final GrantService grants;
-    private final Supplier<Map<String, String>> failedDirectories;
+    private final SegmentStore disk;
     private final Executor core;
     private final List<TaskDirectory> directories;
 
@@ -45,17 +45,16 @@ public final class GrantPublisher implements AutoCloseable {
     private boolean closed;
 
     /** Create it before the core starts, which ends the sessions that have died while the node was down. */
-    public GrantPublisher(
-            LocalSettings settings,
-            GrantService grants,
-            Supplier<Map<String, String>> failedDirectories,
-            Executor core) {
+    public GrantPublisher(LocalSettings settings, GrantService grants, SegmentStore disk, Executor core) {
         this.file = InitialGrant.getFile(settings.socket().toAbsolutePath()).toPath();
         this.grants = grants;
-        this.failedDirectories = failedDirectories;
+        this.disk = disk;
         this.core = core;
         directories = settings.diskDirectories().stream()
-                .map(directory -> new TaskDirectory(directory, settings))
+                .map(directory -> new TaskDirectory(
+                        directory,
+                        settings,
+                        message -> core.execute(() -> disk.reportWriteBackFailure(directory.toString(), message))))
                 .toList();
         grants.addSessionEndListener(id -> endedSessions.put(formatPrefix(id), System.nanoTime()));
     }
@@ -76,13 +75,14 @@ public final class GrantPublisher implements AutoCloseable {
     }
 
     private void publishGrant() {
-        Set<String> failed = failedDirectories.get().keySet();
+        Set<String> trusted = Set.copyOf(CompletableFuture.supplyAsync(disk::listTrustedDirectories, core)
+                .join());
         Set<String> openSessions = CompletableFuture.supplyAsync(grants::listSessionIds, core).join().stream()
                 .map(GrantPublisher::formatPrefix)
                 .collect(Collectors.toSet());
         CompletableFuture.allOf(directories.stream()
                         .map(directory -> directory.startCheck(
-                                !failed.contains(String.valueOf(directory.path.getParent())),
+                                trusted.contains(String.valueOf(directory.path.getParent())),
                                 openSessions,
                                 endedSessions.keySet()))
                         .toArray(CompletableFuture<?>[]::new))

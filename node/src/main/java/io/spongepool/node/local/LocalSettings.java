@@ -1,6 +1,7 @@
 package io.spongepool.node.local;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
@@ -22,7 +23,8 @@ public record LocalSettings(
         boolean shortCircuit,
         List<Path> diskDirectories,
         long diskReserveBytes,
-        int maxDiskPercent) {
+        int maxDiskPercent,
+        Duration writeBackDelay) {
     /** Returns the default of {@code bufferBytes} for a node whose machine or cgroup has {@code totalBytes}. */
     public static long computeBufferBytes(long totalBytes) {
         return Math.min(1L << 30, totalBytes / 16);

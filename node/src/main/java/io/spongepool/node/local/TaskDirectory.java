@@ -6,19 +6,26 @@ import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.ForeignFiles;
 import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The directory on one disk in which tasks create their segment files. It has its own thread, since a disk can hang. */
+/** The directory on one disk in which tasks create their segment files. It has its own threads, since a disk can hang. */
 final class TaskDirectory {
     /** Whether tasks should use the directory. The order is the preference. */
     enum State {
@@ -40,12 +47,19 @@ final class TaskDirectory {
     final Path path;
 
     private final LocalSettings settings;
-    private final Executor executor = ThreadPools.createPool("task-directory", 1);
+    private final Consumer<String> writeBackFailureHandler;
+    private final Executor executor = ThreadPools.createPool("task-directory", 2);
     private CompletableFuture<?> check = CompletableFuture.completedFuture(null);
     private long checkStartNanos;
     private volatile State state = State.UNUSABLE;
 
-    TaskDirectory(Path diskDirectory, LocalSettings settings) {
+    /** The modification time at which each file was last written back. Only the check's thread uses these two. */
+    private Map<Path, FileTime> writtenFiles = Map.of();
+
+    private CompletableFuture<?> writeBack = CompletableFuture.completedFuture(null);
+
+    TaskDirectory(Path diskDirectory, LocalSettings settings, Consumer<String> writeBackFailureHandler) {
+        this.writeBackFailureHandler = writeBackFailureHandler;
         this.path = diskDirectory.resolve("tasks");
         this.settings = settings;
     }
@@ -71,12 +85,49 @@ final class TaskDirectory {
             LOGGER.debug("Tasks cannot use {}", path, e);
             state = State.UNUSABLE;
         }
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(path)) {
+        try (Stream<Path> entries = Files.list(path)) {
             if (FileModes.isOwnDirectory(path)) {
-                files.forEach(file -> removeIfDead(file, openSessions, endedSessions));
+                Map<Boolean, List<Path>> files =
+                        entries.collect(Collectors.partitioningBy(file -> openSessions.contains(getPrefix(file))));
+                files.getOrDefault(false, List.of())
+                        .forEach(file -> removeFile(file, endedSessions.contains(getPrefix(file))));
+                startWriteBack(files.getOrDefault(true, List.of()));
             }
-        } catch (IOException | DirectoryIteratorException e) {
+        } catch (IOException | UncheckedIOException e) {
             LOGGER.debug("Cannot list {}", path, e);
+        }
+    }
+
+    /** Writes the files that the kernel is about to write. It would report a failure to nobody. */
+    private void startWriteBack(List<Path> files) {
+        if (!writeBack.isDone()) {
+            return;
+        }
+        Map<Path, FileTime> oldFiles = new HashMap<>();
+        for (Path file : files) {
+            try {
+                FileTime time = Files.getLastModifiedTime(file, LinkOption.NOFOLLOW_LINKS);
+                if (isOlder(time, settings.writeBackDelay().toMillis())) {
+                    oldFiles.put(file, time);
+                }
+            } catch (IOException e) {
+                // Its task has deleted it.
+            }
+        }
+        List<Path> unwrittenFiles = oldFiles.keySet().stream()
+                .filter(file -> !Objects.equals(oldFiles.get(file), writtenFiles.get(file)))
+                .toList();
+        writtenFiles = oldFiles;
+        if (!unwrittenFiles.isEmpty()) {
+            writeBack = CompletableFuture.runAsync(() -> unwrittenFiles.forEach(this::writeFile), executor);
+        }
+    }
+
+    private void writeFile(Path file) {
+        try {
+            ForeignFiles.syncData(file, "a task's file in " + path);
+        } catch (IOException e) {
+            writeBackFailureHandler.accept(String.valueOf(e.getMessage()));
         }
     }
 
@@ -102,26 +153,29 @@ final class TaskDirectory {
     }
 
     /** The file of an unknown session is only unlinked, which does not harm a task that still has it open. */
-    private static void removeIfDead(Path file, Set<String> openSessions, Set<String> endedSessions) {
-        String name = file.getFileName().toString();
-        String prefix = name.substring(0, name.indexOf('.') + 1);
+    private static void removeFile(Path file, boolean sessionEnded) {
         try {
-            if (openSessions.contains(prefix)) {
-                return;
-            }
-            if (endedSessions.contains(prefix)) {
+            if (sessionEnded) {
                 ForeignFiles.truncateAndDelete(file);
-            } else if (Math.abs(System.currentTimeMillis()
-                            - Files.getLastModifiedTime(file, LinkOption.NOFOLLOW_LINKS)
-                                    .toMillis())
-                    > UNKNOWN_FILE_TIMEOUT_MILLIS) {
+            } else if (isOlder(
+                    Files.getLastModifiedTime(file, LinkOption.NOFOLLOW_LINKS), UNKNOWN_FILE_TIMEOUT_MILLIS)) {
                 Files.delete(file);
             }
         } catch (IOException e) {
             LOGGER.debug(
                     "Cannot remove a file of session {}: {}",
-                    prefix,
+                    getPrefix(file),
                     e.getClass().getSimpleName());
         }
+    }
+
+    private static boolean isOlder(FileTime time, long ageMillis) {
+        return Math.abs(System.currentTimeMillis() - time.toMillis()) > ageMillis;
+    }
+
+    /** The rest of the name is a secret. */
+    private static String getPrefix(Path file) {
+        String name = file.getFileName().toString();
+        return name.substring(0, name.indexOf('.') + 1);
     }
 }

@@ -10,14 +10,15 @@ import java.util.Map;
 /** Operations on files that another user has created, and can replace with a link or a pipe at any time. */
 public final class ForeignFiles {
     private static final int O_WRONLY = 1;
+    private static final int EIO = 5;
+    private static final int ENOSPC = 28;
     private static final int OTHER_WRITE = 02;
 
     private ForeignFiles() {}
 
     /** Deletes {@code file}. If it is a regular file that all may write, this frees its space although it is open. */
     public static void truncateAndDelete(Path file) throws IOException {
-        int descriptor = Libc.open(
-                file.toString(), O_WRONLY | FileLockOwner.O_NOFOLLOW | FileLockOwner.O_NOCTTY_NONBLOCK_CLOEXEC, 0);
+        int descriptor = openForWriting(file);
         try {
             Files.delete(file);
             if (descriptor >= 0) {
@@ -34,5 +35,27 @@ public final class ForeignFiles {
                 Libc.close(descriptor);
             }
         }
+    }
+
+    /** Throws if a write of {@code file} to its device has failed or fails now, and not if it is gone or has no device. */
+    public static void syncData(Path file, String description) throws IOException {
+        int descriptor = openForWriting(file);
+        if (descriptor < 0) {
+            return;
+        }
+        try {
+            Libc.invokeChecked("fdatasync", description, () -> Libc.fdatasync(descriptor));
+        } catch (ErrnoException e) {
+            if (e.getErrno() == EIO || e.getErrno() == ENOSPC) {
+                throw e;
+            }
+        } finally {
+            Libc.close(descriptor);
+        }
+    }
+
+    private static int openForWriting(Path file) {
+        return Libc.open(
+                file.toString(), O_WRONLY | FileLockOwner.O_NOFOLLOW | FileLockOwner.O_NOCTTY_NONBLOCK_CLOEXEC, 0);
     }
 }
