@@ -15,9 +15,9 @@ import java.util.zip.CRC32;
  */
 final class LocalFile {
     /** Bytes that are still in the CPU's cache after a system call. */
-    private static final int MAX_CALL_BYTES = 128 << 10;
+    static final int MAX_CALL_BYTES = 256 << 10;
 
-    /** Each extent is at least this part of the file, so that interleaved writers do not fragment each other. */
+    /** Each extent is about this part of the file, so that interleaved writers do not fragment each other. */
     private static final int MIN_EXTENT_DIVISOR = 8;
 
     private static final int MAX_EXTENT_BYTES = 4 << 20;
@@ -129,7 +129,9 @@ final class LocalFile {
     }
 
     private boolean addExtent(long endPosition, boolean last) {
-        long bytes = Math.min(MAX_EXTENT_BYTES, Math.max(endPosition - length, last ? 0 : length / MIN_EXTENT_DIVISOR));
+        long bytes = Math.min(
+                MAX_EXTENT_BYTES,
+                Math.max(endPosition - length, last ? 0 : Long.highestOneBit(length / MIN_EXTENT_DIVISOR)));
         LocalExtent extent = store.allocateExtent(length, countPages(bytes), last);
         if (extent == null) {
             return false;

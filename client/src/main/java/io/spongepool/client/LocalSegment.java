@@ -13,6 +13,8 @@ import java.util.concurrent.locks.ReentrantLock;
 final class LocalSegment {
     static final int PAGE_BYTES = 4096;
 
+    private static final int MIN_BACKGROUND_PAGES = 2048;
+
     final int maxPageCount;
 
     /** The length of the file, and the part of it that is in use. */
@@ -32,6 +34,9 @@ final class LocalSegment {
     private final RandomAccessFile file;
     private final ReentrantLock lock = new ReentrantLock();
     private final BitSet freePages = new BitSet();
+
+    /** The smallest alignment for which a search has failed since pages were freed. */
+    private int minMissingAlignment = 1;
 
     /** The offset of {@link #file}, or -1 after an error. */
     private long fileOffset;
@@ -53,28 +58,46 @@ final class LocalSegment {
         }
     }
 
-    /** Returns the first free page, or {@link #pageCount}. */
-    int findFreePage() {
-        return usedPageCount == pageCount ? pageCount : freePages.nextSetBit(0);
+    /**
+     * Returns the start of {@code alignment} free pages whose index equals {@code filePage} modulo that power of two, or
+     * -1. The pages may extend the file if {@code mayGrow}.
+     */
+    int findFreePages(long filePage, int alignment, boolean mayGrow) {
+        if (alignment < minMissingAlignment) {
+            for (int page = freePages.nextSetBit(0); page >= 0; page = freePages.nextSetBit(page)) {
+                int startPage = alignPage(page, filePage, alignment);
+                page = freePages.nextClearBit(page);
+                if (startPage + alignment <= page) {
+                    return startPage;
+                }
+            }
+            minMissingAlignment = alignment;
+        }
+        int startPage = alignPage(freePages.previousClearBit(pageCount - 1) + 1, filePage, alignment);
+        return mayGrow && startPage < maxPageCount ? startPage : -1;
     }
 
-    /** Takes up to {@code maxCount} pages from the result of {@link #findFreePage} on, and returns their count. */
-    int allocatePages(int startPage, int maxCount) {
-        int count;
-        if (startPage < pageCount) {
-            count = Math.min(maxCount, freePages.nextClearBit(startPage) - startPage);
-            freePages.clear(startPage, startPage + count);
-        } else {
-            count = Math.min(maxCount, maxPageCount - pageCount);
-            pageCount += count;
+    /** Takes up to {@code maxCount} pages from a result of {@link #findFreePages} on, and returns their count. */
+    int allocatePages(int startPage, int maxCount, long maxGrowthCount) {
+        int endPage = freePages.nextClearBit(startPage);
+        if (endPage >= pageCount) {
+            endPage = (int) Math.min(maxPageCount, Math.max(startPage + 1, pageCount + maxGrowthCount));
         }
-        usedPageCount += count;
-        return count;
+        endPage = Math.min(endPage, startPage + maxCount);
+        if (startPage > pageCount) {
+            freePages.set(pageCount, startPage);
+            minMissingAlignment = Math.max(minMissingAlignment, startPage - pageCount + 1);
+        }
+        freePages.clear(startPage, endPage);
+        pageCount = Math.max(pageCount, endPage);
+        usedPageCount += endPage - startPage;
+        return endPage - startPage;
     }
 
     void freePages(int startPage, int count) {
         freePages.set(startPage, startPage + count);
         usedPageCount -= count;
+        minMissingAlignment = Integer.MAX_VALUE;
     }
 
     void writeBytes(long offset, byte[] source, int index, int length) throws IOException {
@@ -108,17 +131,27 @@ final class LocalSegment {
         }
     }
 
-    /** Frees the file's space, whoever has its descriptor. */
+    /** Frees the file's space, whoever has its descriptor. For a long file that takes milliseconds, on another thread. */
     void delete() {
+        path.delete();
+        if (pageCount < MIN_BACKGROUND_PAGES || !BackgroundTruncation.tryStart(this)) {
+            truncateAndClose();
+        }
+    }
+
+    void truncateAndClose() {
         lock.lock();
         try (RandomAccessFile closedFile = file) {
-            path.delete();
             closedFile.setLength(0);
         } catch (IOException e) {
             // The bytes are no longer needed, and the descriptor is closed in any case.
         } finally {
             lock.unlock();
         }
+    }
+
+    private static int alignPage(int page, long filePage, int alignment) {
+        return page + (int) ((filePage - page) & (alignment - 1));
     }
 
     private void seekTo(long offset) throws IOException {

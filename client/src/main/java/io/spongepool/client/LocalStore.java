@@ -21,6 +21,9 @@ final class LocalStore {
     private static final long MIN_SEGMENT_BYTES = 16 << 20;
     private static final long MAX_SEGMENT_BYTES = 1 << 30;
 
+    private static final int MIN_ALIGNED_PAGES = 8;
+    private static final int MAX_ALIGNED_PAGES = LocalFile.MAX_CALL_BYTES / PAGE_BYTES;
+
     /** An only segment of up to this length stays when it is empty, for the next small file. */
     private static final long MAX_SPARE_BYTES = 1 << 20;
 
@@ -130,19 +133,25 @@ final class LocalStore {
         }
         long reserveBytes = small ? 0 : getSmallFileReserveBytes();
         long growthPageCount = (getLimitBytes() - reserveBytes - allocatedBytes) / PAGE_BYTES;
-        LocalSegment segment = findSegment(growthPageCount > 0, segments.size() < MAX_EXCLUSIVE_SEGMENTS);
-        if (segment == null) {
-            segment = growthPageCount > 0 ? createSegment() : findSegment(false, false);
+        long filePage = position / PAGE_BYTES;
+        // Where the page cache has large folios, a write that is not aligned to its length takes 1.5 times as long.
+        int alignment = maxPageCount < MIN_ALIGNED_PAGES || growthPageCount < 2 * MAX_ALIGNED_PAGES
+                ? 1
+                : Math.min(MAX_ALIGNED_PAGES, Integer.highestOneBit(maxPageCount));
+        boolean mayGrow = growthPageCount > 0;
+        LocalSegment segment =
+                findSegment(filePage, alignment, mayGrow, mayGrow && segments.size() < MAX_EXCLUSIVE_SEGMENTS);
+        if (segment == null && mayGrow) {
+            segment = createSegment();
+            // The temporary directory has a lower limit.
+            growthPageCount = Math.min(growthPageCount, (maxBytes - allocatedBytes) / PAGE_BYTES);
         }
         if (segment == null) {
             return null;
         }
-        int startPage = segment.findFreePage();
+        int startPage = segment.findFreePages(filePage, alignment, mayGrow);
         int oldPageCount = segment.pageCount;
-        // A temporary directory has lowered the limit since the first computation.
-        growthPageCount = Math.max(1, Math.min(growthPageCount, (maxBytes - allocatedBytes) / PAGE_BYTES));
-        int pageCount = segment.allocatePages(
-                startPage, startPage < oldPageCount ? maxPageCount : (int) Math.min(maxPageCount, growthPageCount));
+        int pageCount = segment.allocatePages(startPage, maxPageCount, Math.max(0, growthPageCount));
         allocatedBytes = allocatedBytes + (long) (segment.pageCount - oldPageCount) * PAGE_BYTES;
         segment.writerThreadId = Thread.currentThread().getId();
         segment.allocationNanos = System.nanoTime();
@@ -222,7 +231,7 @@ final class LocalStore {
     }
 
     /** Returns a segment with free pages, or else one that can grow if {@code mayGrow}. */
-    private @Nullable LocalSegment findSegment(boolean mayGrow, boolean exclusive) {
+    private @Nullable LocalSegment findSegment(long filePage, int alignment, boolean mayGrow, boolean exclusive) {
         long threadId = Thread.currentThread().getId();
         long nowNanos = System.nanoTime();
         LocalSegment growable = null;
@@ -232,11 +241,11 @@ final class LocalStore {
             if (segment.failed || (exclusive && busy)) {
                 continue;
             }
-            if (segment.usedPageCount < segment.pageCount) {
+            if (segment.usedPageCount < segment.pageCount && segment.findFreePages(filePage, alignment, false) >= 0) {
                 return segment;
             }
             if (mayGrow
-                    && segment.pageCount < segment.maxPageCount
+                    && segment.pageCount + alignment <= segment.maxPageCount
                     && (growable == null || segment.writerThreadId == threadId)) {
                 growable = segment;
             }
@@ -247,7 +256,8 @@ final class LocalStore {
     /** Uses the node's directories in turn. Segments grow with the spill, which keeps their descriptors few. */
     private @Nullable LocalSegment createSegment() {
         int pageCount =
-                (int) (Math.max(MIN_SEGMENT_BYTES, Math.min(MAX_SEGMENT_BYTES, allocatedBytes / 8)) / PAGE_BYTES);
+                (int) (Math.max(MIN_SEGMENT_BYTES, Math.min(MAX_SEGMENT_BYTES, Long.highestOneBit(allocatedBytes / 6)))
+                        / PAGE_BYTES);
         String name = namePrefix + "-" + segmentNumber++;
         // The node withdraws the directories of failed and full disks.
         List<String> directories = InitialGrant.readFile(socket).directories();

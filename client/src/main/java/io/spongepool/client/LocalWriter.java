@@ -7,7 +7,7 @@ import java.util.zip.CRC32;
 /** Buffers a writer's short calls for its {@link LocalFile}, and obtains the grants that it needs. Not thread-safe. */
 final class LocalWriter {
     /** A stream's buffer grows to this size while the JVM has few streams. */
-    static final int MAX_BUFFER_BYTES = 64 << 10;
+    static final int MAX_BUFFER_BYTES = 128 << 10;
 
     /** A call of this length costs less as a system call than as a copy. */
     static final int MIN_UNBUFFERED_BYTES = 32 << 10;
@@ -29,6 +29,9 @@ final class LocalWriter {
 
     private int endIndex;
 
+    /** Where the buffer is flushed, so that writes end at multiples of its length; 0 while it is not in use. */
+    private int limitIndex;
+
     LocalWriter(SpillFile file, boolean hasOverflow) {
         this.session = file.session;
         this.file = file.localPart;
@@ -40,7 +43,7 @@ final class LocalWriter {
         int count = 0;
         while (count < length) {
             int remainingBytes = length - count;
-            if (endIndex == buffer.length) {
+            if (endIndex == limitIndex) {
                 if (!flushBuffer(false)) {
                     break;
                 }
@@ -49,10 +52,11 @@ final class LocalWriter {
                 }
             }
             if (endIndex == 0 && remainingBytes >= Math.min(MIN_UNBUFFERED_BYTES, buffer.length)) {
+                limitIndex = 0;
                 count += appendBytes(source, offset + count, remainingBytes, false);
                 break;
             }
-            int copiedBytes = Math.min(remainingBytes, buffer.length - endIndex);
+            int copiedBytes = Math.min(remainingBytes, limitIndex - endIndex);
             System.arraycopy(source, offset + count, buffer, endIndex, copiedBytes);
             endIndex += copiedBytes;
             count += copiedBytes;
@@ -71,6 +75,7 @@ final class LocalWriter {
         }
         startIndex = 0;
         endIndex = 0;
+        limitIndex = 0;
         return true;
     }
 
@@ -90,6 +95,7 @@ final class LocalWriter {
         if (buffer.length != Math.max(MIN_BUFFER_BYTES, chargedBytes)) {
             buffer = new byte[Math.max(MIN_BUFFER_BYTES, chargedBytes)];
         }
+        limitIndex = buffer.length - (int) (file.getLength() % buffer.length);
     }
 
     private int appendBytes(byte[] source, int offset, int length, boolean last) throws IOException {

@@ -46,7 +46,8 @@ final class NodeFile {
         session.lock.lock();
         try {
             checkUsable();
-            AppendPipeline pipeline = new AppendPipeline(this, overflow);
+            AppendPipeline pipeline =
+                    new AppendPipeline(this, overflow == null ? null : OverflowStream.wrapStream(overflow));
             session.memory.addHolder(pipeline);
             return new NodeOutputStream(pipeline);
         } finally {

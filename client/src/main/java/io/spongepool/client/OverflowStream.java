@@ -7,8 +7,12 @@ import java.io.OutputStream;
 final class OverflowStream extends OutputStream {
     private final OutputStream target;
 
-    OverflowStream(OutputStream target) {
+    private OverflowStream(OutputStream target) {
         this.target = target;
+    }
+
+    static OutputStream wrapStream(OutputStream target) {
+        return new OverflowStream(target);
     }
 
     @Override

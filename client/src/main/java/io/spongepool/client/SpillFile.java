@@ -44,7 +44,7 @@ public final class SpillFile {
      *     so it must not use a spill stream
      */
     public SpillOutputStream openOutputStream(OutputStream overflow) throws IOException {
-        return startWriting(new OverflowStream(Objects.requireNonNull(overflow, "overflow")));
+        return startWriting(Objects.requireNonNull(overflow, "overflow"));
     }
 
     /** Returns a new independent stream at position 0. The output stream must have been closed without a failure. */

@@ -165,7 +165,7 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
         if (nodeOutput != null) {
             nodeOutput.writeBytes(source, null, offset, length);
         } else {
-            requireNonNull(overflow).write(source, offset, length);
+            OverflowStream.wrapStream(requireNonNull(overflow)).write(source, offset, length);
         }
     }
 

@@ -2,6 +2,7 @@ package io.spongepool.client;
 
 import io.spongepool.protocol.InitialGrant;
 import io.spongepool.protocol.PipeLayout;
+import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.TierBytes;
 import io.spongepool.protocol.WireText;
 import java.io.Closeable;
@@ -89,7 +90,10 @@ public final class SpillSession implements Closeable {
 
     /** A null {@code memory} selects that of the JVM. */
     static SpillSession open(Path socket, String taskName, @Nullable ClientMemory memory) throws IOException {
-        WireText.encodeName("taskName", taskName);
+        // A character has at most 3 bytes.
+        if (taskName.length() > ProtocolLimits.MAX_NAME_BYTES / 3) {
+            WireText.encodeName("taskName", taskName);
+        }
         SpillSession session = new SpillSession(socket, taskName, memory);
         if (session.store.getLimitBytes() > 0 && isNodeListening(socket)) {
             session.registrar.start();

@@ -36,7 +36,8 @@ class ShortCircuitDiskTest {
             disk.fillFreeSpace();
             verifyFile(writeFile(session, 2, 48 * MIB), 2, 48 * MIB);
             verifyFile(first, 1, MIB);
-            await().atMost(TIMEOUT).until(() -> session.getStatistics().writtenBytes().remoteMemory() > 16 * MIB);
+            await().atMost(TIMEOUT)
+                    .until(() -> session.getStatistics().writtenBytes().remoteMemory() > 16 * MIB);
         }
     }
 
@@ -49,7 +50,10 @@ class ShortCircuitDiskTest {
             writeFile(session, 1, 4 * MIB);
             assertThat(InitialGrant.readFile(owner.getSocket()).directories()).hasSize(1);
             disk.failDevice();
-            await().atMost(TIMEOUT).until(() -> InitialGrant.readFile(owner.getSocket()).directories().isEmpty());
+            await().atMost(TIMEOUT)
+                    .until(() -> InitialGrant.readFile(owner.getSocket())
+                            .directories()
+                            .isEmpty());
             assertThat(Files.readString(owner.getLogFile())).contains("Skipping disk directory " + disk.getDirectory());
             try (SpillSession later = SpillSession.open(owner.getSocket(), "later task")) {
                 verifyFile(writeFile(later, 2, 4 * MIB), 2, 4 * MIB);
