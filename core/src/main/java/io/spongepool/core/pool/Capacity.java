@@ -129,7 +129,11 @@ public final class Capacity {
         // Samples of the free space lag behind tasks' writes, so their files are subtracted again.
         long diskBytes = getLendableDiskBytes() - taskBytes.allocatedBytes();
         long memoryBytes = getPoolFreeBytes() - poolLimitBytes / SMALL_SPILL_RESERVE_DIVISOR;
-        return Math.min(Math.min(burstBytes, budget.getTaskRoomBytes()), Math.min(diskBytes, memoryBytes));
+        // Where no other node could take the bytes sooner, the kernel may throttle the task as it does a local file.
+        boolean diskIsFastest = context.settings.getSeeds().isEmpty()
+                || disk.getWriteBytesPerSecond() >= context.settings.getLinkBytesPerSecond();
+        long unwrittenBytes = diskIsFastest ? Long.MAX_VALUE : Math.min(burstBytes, budget.getTaskRoomBytes());
+        return Math.min(unwrittenBytes, Math.min(diskBytes, memoryBytes));
     }
 
     /** Returns the disk space for the node's own chunks, in memory or not. */

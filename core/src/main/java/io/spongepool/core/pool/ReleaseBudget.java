@@ -49,9 +49,9 @@ final class ReleaseBudget {
         applyTarget();
     }
 
-    /** Returns the bytes that tasks may add to those. The node keeps a quarter of the budget, for its long writes. */
+    /** Returns the bytes that tasks may add to those. The node keeps a quarter of the budget even then, for long writes. */
     long getTaskRoomBytes() {
-        return getTotalBytes() / 4 * 3 - taskBytes;
+        return getTotalBytes() - disk.getUnwrittenBytes() - taskBytes;
     }
 
     /** Returns the part of the budget for the node's writes. */
