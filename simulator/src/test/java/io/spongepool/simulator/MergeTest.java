@@ -200,8 +200,22 @@ class MergeTest {
         assertThat(getAmplification()).isLessThan(1.02);
     }
 
-    /** Starts owners without storage, and six holders. */
+    /** The lengths include the client's checksums. */
+    @ParameterizedTest
+    @ValueSource(ints = {65_600, 100_000, 131_200, 262_144, 262_404, 300_000, 524_804, 1_049_604, 2_400_000})
+    void storesShortFilesWithLittleParity(int fileBytes) {
+        startCluster(1, 12, 1024L * MIB);
+        Merge merge = new Merge(0, 20, fileBytes);
+        assertThat(getMetric(Metric.LENT_BYTES) / (20.0 * fileBytes)).isBetween(1.0, 1.25);
+        merge.start(BLOCK_BYTES, 0).awaitEnd();
+    }
+
     private void startCluster(int ownerCount, long holderPoolBytes) {
+        startCluster(ownerCount, 6, holderPoolBytes);
+    }
+
+    /** Starts owners without storage, and holders. */
+    private void startCluster(int ownerCount, int holderCount, long holderPoolBytes) {
         SimulatedNetwork network = new SimulatedNetwork(queue);
         var settings = new NodeParameters(
                 List.of("n1"),
@@ -213,7 +227,7 @@ class MergeTest {
                 Duration.ofSeconds(1),
                 Long.MAX_VALUE,
                 LINK_RATE);
-        for (int index = 0; index < ownerCount + 6; index++) {
+        for (int index = 0; index < ownerCount + holderCount; index++) {
             nodes.add(new SimulatedNode(
                     queue,
                     network,

@@ -21,7 +21,7 @@ public sealed interface Location {
 
     record Staged(long address, int capacity) implements MemorySlot {}
 
-    /** A placed chunk that release 0.1.0 left on tmpfs. The owner moves it to the disk store. */
+    /** A placed chunk that release 0.1.0 left on tmpfs. The owner moves it elsewhere. */
     record LocalMemory(long address, int capacity) implements MemorySlot {}
 
     /** A slot in the disk store. It is in the local memory tier while it is {@code cached}. */

@@ -17,6 +17,15 @@ public interface MemoryStore extends ChunkStore {
     /** Copies {@code data} into an allocated slot at {@code offset}. */
     void append(long address, int offset, Payload data, Runnable onComplete);
 
+    /** Returns whether a payload or a pending operation refers to a slot. */
+    boolean isInUse(long address);
+
+    /**
+     * Turns the first {@code length} bytes of a slot that is not in use into slots of {@code pieceBytes}, each at {@code
+     * address} plus its offset, and frees the rest. Such a piece of a previous process can be restored in any case.
+     */
+    void splitSlot(long address, int capacity, int pieceBytes, int length);
+
     /** Makes the store return free slots to the operating system at once while it has more than {@code bytes}. */
     void setResidentLimit(long bytes);
 

@@ -59,6 +59,10 @@ public final class PinTable {
         deallocator.deallocateSlot(address, capacity);
     }
 
+    public synchronized boolean isPinned(long address) {
+        return pins.containsKey(address);
+    }
+
     public synchronized boolean isEmpty() {
         return pins.isEmpty();
     }

@@ -60,6 +60,30 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
     }
 
     @Override
+    public boolean isInUse(long address) {
+        return getSlot(address).pinCount > 0;
+    }
+
+    @Override
+    public void splitSlot(long address, int capacity, int pieceBytes, int length) {
+        Violation.check(
+                getSlot(address).capacity == capacity && !isInUse(address),
+                "Accounting: slot {0} is split while in use or with another capacity",
+                address);
+        replaceWithPieces(address, pieceBytes, length);
+    }
+
+    @Override
+    public boolean restore(long address, int capacity) {
+        // The process may have died between the record of a split and the split.
+        Slot slot = findSlot(address);
+        if (slot != null && !slot.restored && slot.capacity > capacity) {
+            replaceWithPieces(address, capacity, slot.content.length());
+        }
+        return super.restore(address, capacity);
+    }
+
+    @Override
     public void setResidentLimit(long bytes) {
         Violation.check(bytes >= 0, "Accounting: the resident limit is {0}", bytes);
     }

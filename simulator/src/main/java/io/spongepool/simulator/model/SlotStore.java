@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Slots whose addresses are reused at once, so that a stale address yields another chunk's bytes. */
 public abstract class SlotStore implements ChunkStore {
@@ -24,6 +25,9 @@ public abstract class SlotStore implements ChunkStore {
             this.content = content;
         }
     }
+
+    /** Leaves addresses for the pieces of a split slot. */
+    private static final long ADDRESS_STRIDE = 1L << 32;
 
     final SimulatedNode node;
     private final NavigableMap<Long, Slot> slots = new TreeMap<>();
@@ -102,11 +106,28 @@ public abstract class SlotStore implements ChunkStore {
                 "Accounting: {0} bytes do not fit a slot of {1}",
                 content.length(),
                 capacity);
-        long address = freeAddresses.isEmpty() ? nextAddress++ : freeAddresses.pop();
+        long address = freeAddresses.isEmpty() ? nextAddress++ * ADDRESS_STRIDE : freeAddresses.pop();
         slots.put(address, new Slot(capacity, content));
         usedBytes += capacity;
         node.audit.addCopies(content, 1);
         return address;
+    }
+
+    void replaceWithPieces(long address, int pieceBytes, int length) {
+        Content content = getSlot(address).content;
+        usedBytes -= getSlot(address).capacity;
+        node.audit.addCopies(content, -1);
+        for (int offset = 0; offset < length; offset += pieceBytes) {
+            Slot piece = new Slot(pieceBytes, content.slice(offset, Math.min(pieceBytes, length - offset)));
+            slots.put(address + offset, piece);
+            usedBytes += pieceBytes;
+            node.audit.addCopies(piece.content, 1);
+        }
+    }
+
+    @Nullable
+    Slot findSlot(long address) {
+        return slots.get(address);
     }
 
     void replaceContent(Slot slot, Content content) {
@@ -131,7 +152,10 @@ public abstract class SlotStore implements ChunkStore {
         usedBytes -= getSlot(address).capacity;
         node.audit.addCopies(getSlot(address).content, -1);
         slots.remove(address);
-        freeAddresses.push(address);
+        long baseAddress = address & -ADDRESS_STRIDE;
+        if (slots.subMap(baseAddress, baseAddress + ADDRESS_STRIDE).isEmpty()) {
+            freeAddresses.push(baseAddress);
+        }
         lastFreeNanos = node.queue.getNanos();
     }
 }

@@ -42,6 +42,13 @@ class StoredFormatTest {
                 }
                 verifyFiles(connection);
                 assertThat(owner.getMetric("CORRUPT_CHUNKS_TOTAL")).isZero();
+                // The owner's disk is full, so the chunks on tmpfs must go to the holders.
+                Polling.waitUntil(
+                        "the chunks have left tmpfs",
+                        Duration.ofSeconds(60),
+                        () -> owner.getMetric("STAGING_BYTES") == 0
+                                && owner.getMetric("STORED_LOCAL_MEMORY_BYTES")
+                                        <= owner.getMetric("LOCAL_MEMORY_BYTES"));
             }
             // The restart reads the log in the current format, and the lost holder's chunks need the stored parity.
             cluster.getNode(1).kill();

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Upgrades a loaded cluster node by node from the built checkout in the property {@code previous.home}. The tasks keep
- * that checkout's client. Only {@code -Dtest=UpgradeCheck} runs it.
+ * that checkout's client. Only {@code -Dtest=UpgradeCheck} runs it. For release 0.1.0, add {@code -Dprevious.pool-on-tmpfs=true}.
  */
 class UpgradeCheck extends FaultTestBase {
     private final Path previousHome = Path.of(System.getProperty("previous.home"));
@@ -23,17 +23,17 @@ class UpgradeCheck extends FaultTestBase {
         startPreviousRelease("1g");
         upgradeNodes(0, 1, 2, 3, 4, OTHER_OWNER);
         upgradeOwnerAfterKill();
-        RecordedCluster.waitUntil(
-                "the owner's chunks have left tmpfs", Duration.ofMinutes(2), () -> measureOwnerTmpfsBytes() < 64 * MIB);
+        waitUntilChunksLeaveTmpfs();
         killSecondMachineAfterRepair();
     }
 
-    /** The owner's disk has no room for the chunks that it kept on tmpfs, so they are read from there. */
+    /** The owner's disk has no room for the chunks that release 0.1.0 kept on tmpfs, so they must go to other nodes. */
     @Test
     void upgradesOwnersFirst() throws Exception {
         startPreviousRelease("16m");
         upgradeOwnerAfterKill();
         upgradeNodes(OTHER_OWNER, 4, 3, 2, 1, 0);
+        waitUntilChunksLeaveTmpfs();
         killSecondMachineAfterRepair();
     }
 
@@ -67,12 +67,22 @@ class UpgradeCheck extends FaultTestBase {
     }
 
     private void upgradeOwnerAfterKill() throws Exception {
-        assertThat(measureOwnerTmpfsBytes()).isGreaterThan(128 * MIB);
+        if (Boolean.getBoolean("previous.pool-on-tmpfs")) {
+            assertThat(measureOwnerTmpfsBytes()).isGreaterThan(128 * MIB);
+        } else {
+            assertThat(cluster.getNode(OWNER).getMetric("STORED_LOCAL_MEMORY_BYTES"))
+                    .isPositive();
+        }
         selectScript(OWNER, Launcher.getScript());
         cluster.killNode(OWNER);
         cluster.startNode(OWNER);
         waitForProgress();
         cluster.startLoad(OWNER).waitUntilReady();
+    }
+
+    private void waitUntilChunksLeaveTmpfs() throws Exception {
+        RecordedCluster.waitUntil(
+                "the owner's chunks have left tmpfs", Duration.ofMinutes(2), () -> measureOwnerTmpfsBytes() < 64 * MIB);
     }
 
     private long measureOwnerTmpfsBytes() throws IOException {

@@ -17,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,37 @@ class EncodedChunkTest {
             assertThat(owner.getMetric("COMPRESSION_SAVED_BYTES_TOTAL")).isGreaterThan(FILE_BYTES / 2);
             owner.restart();
             verifyFile(file, content);
+        }
+    }
+
+    @Test
+    void splitsShortFilesAndReusesTheirStaging() throws IOException {
+        try (LocalCluster cluster = createBuilder(7)
+                        .setting(0, "disk.size", "0")
+                        .setting("network.compression", "false")
+                        .start();
+                SpillSession session = SpillSession.open(cluster.getNode(0).getSocket(), "short")) {
+            LocalNode owner = cluster.getNode(0);
+            Random random = new Random(1);
+            Map<SpillFile, byte[]> files = new LinkedHashMap<>();
+            long totalBytes = 0;
+            while (files.size() < 60) {
+                byte[] content = new byte[40_000 + random.nextInt(1_500_000)];
+                random.nextBytes(content);
+                files.put(writeAndPlaceFile(session, owner, content), content);
+                totalBytes += content.length;
+            }
+            long heldBytes = 0;
+            for (LocalNode holder : cluster.getNodes()) {
+                heldBytes += holder.getMetric("ADMITTED_BYTES_TOTAL");
+            }
+            // Six holders limit the width.
+            assertThat((double) heldBytes / totalBytes).isBetween(1.0, 1.4);
+            owner.restart();
+            cluster.getNode(3).kill();
+            for (Map.Entry<SpillFile, byte[]> file : files.entrySet()) {
+                verifyFile(file.getKey(), file.getValue());
+            }
         }
     }
 

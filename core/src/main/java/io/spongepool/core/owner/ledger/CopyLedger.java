@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Accounts for every copy of this owner's chunks, commits new locations and frees old ones. */
 public final class CopyLedger {
@@ -27,7 +28,9 @@ public final class CopyLedger {
     /** Stripe members whose copy is missing or corrupt. */
     private final Set<Chunk> damagedChunks = new LinkedHashSet<>();
 
-    /** Local chunks that must move: those on tmpfs, and those that their disk has refused. */
+    /** Chunks without parity that release 0.1.0 left on tmpfs. They are placed again as staging has room. */
+    private final Set<Chunk> unstagedChunks = new LinkedHashSet<>();
+    /** Other local chunks that must move: stripe members on tmpfs, and chunks that their disk has refused. */
     private final Set<Chunk> misplacedChunks = new LinkedHashSet<>();
 
     private final NodeContext context;
@@ -125,12 +128,24 @@ public final class CopyLedger {
         context.appendRecord(chunk.getFile().toRecord(List.of(chunk)));
     }
 
+    /** Moves the next of {@link #unstagedChunks} to staging, in place. Returns null if there is none or no room. */
+    public @Nullable Chunk restageNextChunk() {
+        if (unstagedChunks.isEmpty() || stagedBytes.get() > context.settings.getStagingBytes() / 4) {
+            return null;
+        }
+        Chunk chunk = unstagedChunks.iterator().next();
+        unstagedChunks.remove(chunk);
+        Location.MemorySlot slot = (Location.MemorySlot) chunk.getLocation();
+        commitInPlace(chunk, new Location.Staged(slot.address(), slot.capacity()));
+        return chunk;
+    }
+
     /** Adds a chunk to the indexes of its committed location. */
     public void registerChunk(Chunk chunk) {
         if (chunk.getLocation() instanceof Location.Remote remote) {
             holders.getOrCreate(remote.holder()).getLease().addCopy(remote.sequence(), chunk);
         } else if (chunk.getLocation() instanceof Location.LocalMemory) {
-            misplacedChunks.add(chunk);
+            (chunk.getStripe() == null ? unstagedChunks : misplacedChunks).add(chunk);
         } else if (chunk.getLocation() instanceof Location.LocalDisk slot && slot.cached()) {
             capacity.getLocalMemory()
                     .addSlot(
@@ -215,6 +230,7 @@ public final class CopyLedger {
             capacity.getLocalMemory().removeSlot(slot.address());
         }
         misplacedChunks.remove(chunk);
+        unstagedChunks.remove(chunk);
     }
 
     private void chargeCopy(Chunk chunk, Location location, int slotBytes, long sign) {

@@ -33,7 +33,7 @@ public final class RangeDecoder {
 
     /** Reads {@code range}. The callback runs in a later task. */
     void readRange(ChunkRange range, Callback<Payload> callback) {
-        if (range.chunk().getLocation() instanceof Location.Staged slot) {
+        if (isPlaintextOnTmpfs(range.chunk()) && range.chunk().getLocation() instanceof Location.MemorySlot slot) {
             context.environment.localMemory().read(slot.address(), range.offset(), range.length(), callback);
             return;
         }
@@ -59,7 +59,7 @@ public final class RangeDecoder {
             callback.onFailure(chunk.getFile().createDeletedFailure());
             return;
         }
-        boolean staged = chunk.getLocation() instanceof Location.Staged;
+        boolean staged = isPlaintextOnTmpfs(chunk);
         if (staged || chunk.getStripe() == null) {
             context.metrics.increment(Metric.CORRUPT_CHUNKS_TOTAL);
             context.environment
@@ -81,6 +81,12 @@ public final class RangeDecoder {
 
     void onTick() {
         fetcher.onTick();
+    }
+
+    /** Such a chunk can get an encoding while it is being read. */
+    private static boolean isPlaintextOnTmpfs(Chunk chunk) {
+        return chunk.getLocation() instanceof Location.Staged
+                || (chunk.getLocation() instanceof Location.LocalMemory && chunk.getStripe() == null);
     }
 
     private void decodeBlocks(ChunkRange range, Payload blocks, Callback<Payload> callback) {

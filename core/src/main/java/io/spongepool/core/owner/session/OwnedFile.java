@@ -97,6 +97,17 @@ public final class OwnedFile {
         return chunk;
     }
 
+    /** Removes the ready chunks, which must be the last ones, so that their bytes can be added again. */
+    public void removeReadyTail() {
+        while (!readyChunks.isEmpty()) {
+            Chunk chunk = readyChunks.removeLast();
+            chunks.remove(chunk.getIndex());
+            length -= chunk.getLength();
+            chunk.update(0, chunk.getLocation());
+            chargeMetadata(-MetadataBudget.CHUNK_BYTES);
+        }
+    }
+
     /** Derives the offsets and the length from the replayed chunks. */
     public void restoreOffsets() {
         for (Chunk chunk : chunks) {

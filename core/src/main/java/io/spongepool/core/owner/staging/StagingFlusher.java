@@ -36,6 +36,7 @@ public final class StagingFlusher {
     private final Mover mover;
     private final PlacementState placement;
     private final Trigger progress;
+    private final TailSplitter splitter;
     private final Set<Session> flushableSessions = new LinkedHashSet<>();
 
     /** The ready chunks that make a file flushable: a full stripe, if staging holds a few of those. */
@@ -60,6 +61,7 @@ public final class StagingFlusher {
         this.mover = mover;
         this.placement = placement;
         this.progress = progress;
+        this.splitter = new TailSplitter(context, ledger);
         CoreSettings settings = context.settings;
         this.flushChunkCount = (int) Math.max(
                 1, Math.min(settings.getStripeWidth(), settings.getStagingBytes() / (2L * settings.getChunkBytes())));
@@ -87,6 +89,11 @@ public final class StagingFlusher {
 
     /** Starts the placements that have room. Under {@code pressure}, partial stripes are flushed too. */
     public void flushStaging(boolean pressure) {
+        for (Chunk chunk = ledger.restageNextChunk(); chunk != null; chunk = ledger.restageNextChunk()) {
+            chunk.getFile().getReadyChunks().add(chunk);
+            chunk.getFile().setFlushOffset(chunk.getFile().getLength());
+            classifyFile(chunk.getFile());
+        }
         // Tiny files are placed in batches, which share thread wake-ups and socket writes.
         if (!pressure
                 && ledger.getStagedBytes().get() - flushingBytes.get() < context.settings.getChunkBytes()
@@ -204,6 +211,7 @@ public final class StagingFlusher {
     }
 
     private void placeStripe(OwnedFile file, int width) {
+        splitter.splitIfNarrow(file, width);
         List<Chunk> chunks = new ArrayList<>(width);
         long totalLength = 0;
         while (chunks.size() < width && !file.getReadyChunks().isEmpty()) {

@@ -97,6 +97,19 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     }
 
     @Override
+    public boolean isInUse(long address) {
+        return pins.isPinned(address);
+    }
+
+    @Override
+    public void splitSlot(long address, int capacity, int pieceBytes, int length) {
+        // The allocator records only free blocks.
+        for (int offset = (length + pieceBytes - 1) & -pieceBytes; offset < capacity; offset += offset & -offset) {
+            allocator.freeSlot(address + offset, offset & -offset);
+        }
+    }
+
+    @Override
     public boolean restore(long address, int capacity) {
         return isValidCapacity(capacity) && allocator.restoreSlot(address, capacity);
     }
