@@ -169,7 +169,7 @@ final class SocketConnector {
         channel.config()
                 .setAllocator(context.allocator)
                 .setTcpNoDelay(true)
-                // Keeps the backlog in the send queue, where control frames overtake it .
+                // Keeps the backlog in the send queue, where control frames overtake it.
                 .setTcpNotSentLowAt(sliceBytes)
                 .setTcpUserTimeout(TCP_USER_TIMEOUT_MILLIS)
                 .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(context.receiveLimiter.getTransferBytes())

@@ -28,8 +28,10 @@ public final class CopyLedger {
     /** Stripe members whose copy is missing or corrupt. */
     private final Set<Chunk> damagedChunks = new LinkedHashSet<>();
 
-    /** Chunks without parity that release 0.1.0 left on tmpfs. They are placed again as staging has room. */
-    private final Set<Chunk> unstagedChunks = new LinkedHashSet<>();
+    /** Chunks without parity that release 0.1.0 left on tmpfs. They are placed again, a stripe at a time. */
+ private final Set<Chunk> unstagedChunks = new LinkedHashSet<>();
+
+ private final List<Chunk> restagedChunks = new ArrayList<>();
     /** Other local chunks that must move: stripe members on tmpfs, and chunks that their disk has refused. */
     private final Set<Chunk> misplacedChunks = new LinkedHashSet<>();
 
@@ -128,13 +130,19 @@ public final class CopyLedger {
         context.appendRecord(chunk.getFile().toRecord(List.of(chunk)));
     }
 
-    /** Moves the next of {@link #unstagedChunks} to staging, in place. Returns null if there is none or no room. */
+    /** Moves the next of {@link #unstagedChunks} to staging, in place. Returns null if none is due. */
     public @Nullable Chunk restageNextChunk() {
-        if (unstagedChunks.isEmpty() || stagedBytes.get() > context.settings.getStagingBytes() / 4) {
+        if (unstagedChunks.isEmpty()) {
+            return null;
+        }
+        // They are on tmpfs already, so they may exceed the limit of staging, which busy tasks keep full.
+        restagedChunks.removeIf(chunk -> !(chunk.getLocation() instanceof Location.Staged));
+        if (restagedChunks.size() >= context.settings.getStripeWidth()) {
             return null;
         }
         Chunk chunk = unstagedChunks.iterator().next();
         unstagedChunks.remove(chunk);
+        restagedChunks.add(chunk);
         Location.MemorySlot slot = (Location.MemorySlot) chunk.getLocation();
         commitInPlace(chunk, new Location.Staged(slot.address(), slot.capacity()));
         return chunk;

@@ -23,8 +23,10 @@ final class ChunkEncoder {
         STRIPE
     }
 
-    private static final int PREFERRED_BLOCK_BYTES = 64 << 10;
+    private static final int PREFERRED_BLOCK_BYTES = 128 << 10;
     private static final int PREFERRED_BLOCKS_PER_CHUNK = 16;
+    /** A merge of 50 GB finds room for a block of each file even if a block is this fraction of its file. */
+    private static final int BLOCKS_PER_LONG_FILE = 512;
     /** Bounds a chunk's metadata. */
     private static final int MAX_BLOCKS_PER_CHUNK = 128;
     /** The first files of a session get longer blocks than a merge of all has room for, so later ones leave slack. */
@@ -71,7 +73,7 @@ final class ChunkEncoder {
             maxLength = Math.max(maxLength, payload.length());
         }
         ChunkCodec.Options options = new ChunkCodec.Options(
-                chooseBlockBytes(session, maxLength),
+                chooseBlockBytes(file, maxLength),
                 shouldCompress(session, toDisk),
                 target == Target.LOCAL ? null : session.getKeyMaterial(identity.getOwnerId()),
                 target == Target.STRIPE);
@@ -93,15 +95,17 @@ final class ChunkEncoder {
         });
     }
 
-    /** A merge of all the session's files should find room for a block of each in the read buffer. */
-    private int chooseBlockBytes(Session session, int chunkLength) {
+    /** Short blocks cost metadata and CPU, but a merge of all the session's files must buffer a block of each. */
+    private int chooseBlockBytes(OwnedFile file, int chunkLength) {
         long maxBytes = Math.max(PREFERRED_BLOCK_BYTES, context.settings.getChunkBytes() / PREFERRED_BLOCKS_PER_CHUNK);
+        if (context.metadata.getUsedBytes() > context.metadata.getLimitBytes() / 4) {
+            return (int) maxBytes;
+        }
         long shareBytes = context.settings.getReadBufferBytes()
                 / READ_BUFFER_BLOCKS_PER_FILE
-                / Math.max(1, session.getFiles().size());
-        return (int) Math.max(
-                Long.highestOneBit(Math.min(maxBytes, shareBytes)),
-                MemoryStore.getSlotBytes(chunkLength / MAX_BLOCKS_PER_CHUNK));
+                / Math.max(1, file.getSession().getFiles().size());
+        long bytes = Math.min(maxBytes, Math.max(shareBytes, file.getLength() / BLOCKS_PER_LONG_FILE));
+        return (int) Math.max(Long.highestOneBit(bytes), MemoryStore.getSlotBytes(chunkLength / MAX_BLOCKS_PER_CHUNK));
     }
 
     /** Compression pays if it is faster than the slowest path that the session's bytes take. */
