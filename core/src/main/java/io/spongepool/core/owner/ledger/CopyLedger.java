@@ -29,9 +29,9 @@ public final class CopyLedger {
     private final Set<Chunk> damagedChunks = new LinkedHashSet<>();
 
     /** Chunks without parity that release 0.1.0 left on tmpfs. They are placed again, a stripe at a time. */
- private final Set<Chunk> unstagedChunks = new LinkedHashSet<>();
+    private final Set<Chunk> unstagedChunks = new LinkedHashSet<>();
 
- private final List<Chunk> restagedChunks = new ArrayList<>();
+    private final List<Chunk> restagedChunks = new ArrayList<>();
     /** Other local chunks that must move: stripe members on tmpfs, and chunks that their disk has refused. */
     private final Set<Chunk> misplacedChunks = new LinkedHashSet<>();
 
