@@ -145,7 +145,7 @@ public final class Holder {
             NodeInfo owner, PeerMessage.Get get, BooleanSupplier isMissing, Runnable onComplete) {
         return Callback.of(
                 data -> {
-                    context.send(owner, new PeerMessage.GetReply(get.requestId(), getLoad(), data));
+                    context.send(owner, new PeerMessage.GetReply(get.requestId(), getLoad(), data, get.encrypted()));
                     onComplete.run();
                 },
                 failure -> {

@@ -62,7 +62,8 @@ public sealed interface PeerMessage {
 
     /**
      * Stores a copy, and starts a lease of {@code leaseMillis} if the owner has none. The holder keeps
-     * copies with one {@code streamId} adjacent on disk. {@code priority} is the session's {@link Priority}.
+     * copies with one {@code streamId} adjacent on disk. {@code priority} is the session's {@link Priority}. {@code encrypted}
+     * tells the transport that {@code data} is ciphertext.
      */
     record Put(
             long requestId,
@@ -73,8 +74,22 @@ public sealed interface PeerMessage {
             int checksum,
             long streamId,
             long priority,
-            Payload data)
+            Payload data,
+            boolean encrypted)
             implements PeerMessage {
+        public Put(
+                long requestId,
+                long ownerId,
+                long sequence,
+                PutTarget target,
+                int leaseMillis,
+                int checksum,
+                long streamId,
+                long priority,
+                Payload data) {
+            this(requestId, ownerId, sequence, target, leaseMillis, checksum, streamId, priority, data, false);
+        }
+
         @Override
         public void release() {
             data.release();
@@ -83,13 +98,23 @@ public sealed interface PeerMessage {
 
     record PutReply(long requestId, Load load, PutResult result) implements Reply {}
 
-    record Get(long requestId, long ownerId, long sequence, int offset, int length) implements PeerMessage {
+    /** {@code encrypted} says that the copy is ciphertext, which the holder cannot tell. The reply repeats it. */
+    record Get(long requestId, long ownerId, long sequence, int offset, int length, boolean encrypted)
+            implements PeerMessage {
+        public Get(long requestId, long ownerId, long sequence, int offset, int length) {
+            this(requestId, ownerId, sequence, offset, length, false);
+        }
+
         public boolean isWithin(int copyLength) {
             return offset >= 0 && length > 0 && length <= copyLength - offset;
         }
     }
 
-    record GetReply(long requestId, Load load, Payload data) implements Reply {
+    record GetReply(long requestId, Load load, Payload data, boolean encrypted) implements Reply {
+        public GetReply(long requestId, Load load, Payload data) {
+            this(requestId, load, data, false);
+        }
+
         @Override
         public void release() {
             data.release();

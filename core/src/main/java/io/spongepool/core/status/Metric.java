@@ -57,6 +57,7 @@ public enum Metric {
     DOWN_MEMBERS("On a tracker, the members that have stopped reporting and have not been dismissed."),
     TRACKER_SILENCE_SECONDS("Time since a tracker last answered."),
     PEER_SENT_BYTES_TOTAL("Frame bytes sent to other nodes, after compression and before TLS."),
+    PEER_PAYLOAD_SOCKET_BYTES_TOTAL("The part of the sent bytes that was ciphertext and bypassed TLS."),
     PEER_RECEIVED_BYTES_TOTAL("Frame bytes received from other nodes."),
     PEER_SENT_MESSAGES_TOTAL("Messages queued for other nodes."),
     PEER_RECEIVED_MESSAGES_TOTAL("Messages received from other nodes."),

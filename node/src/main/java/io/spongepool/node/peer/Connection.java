@@ -36,11 +36,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
     private final FrameDecoder decoder;
     private final FrameWriter writer;
     private final ReadThrottle throttle;
+    private final PayloadLink payloadLink;
     private List<PeerMessage> receivedMessages = new ArrayList<>();
     private @Nullable NodeInfo helloNode;
     private @Nullable Peer peer;
     private boolean admitted;
+    private int version;
     private @Nullable ChannelFuture goodbyeWrite;
+    /** The goodbye has arrived, but payloads that precede it may still be on the payload socket. */
+    private boolean goodbyePending;
+
     private boolean goodbyeReceived;
     private @Nullable Throwable failure;
     private int secondsSinceRead;
@@ -53,7 +58,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         this.route = route;
         this.channel = channel;
         decoder = new FrameDecoder(context.allocator, this);
-        writer = new FrameWriter(context, channel, route.queue);
+        payloadLink = new PayloadLink(context, this, route, channel);
+        writer = new FrameWriter(context, channel, route.queue, payloadLink);
         throttle = new ReadThrottle(context, channel);
         // A separate task, because a channel can close in the middle of a read or a write.
         channel.closeFuture().addListener(future -> channel.eventLoop().execute(this::onClosed));
@@ -74,6 +80,40 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         context.getCounter(Metric.PEER_RECEIVED_BYTES_TOTAL).add(byteCount);
         decoder.decodeBytes(input);
         throttle.recordRead(byteCount, decoder.getPartialFrameBytes());
+        deliverMessages();
+    }
+
+    @Override
+    public void onDetachedHeader(Frame.Header header, ByteBuf body) {
+        throttle.releaseReservation();
+        payloadLink.expectPayload(header, body);
+    }
+
+    /** Takes ownership of {@code frame}, whose payload has arrived on the payload socket. */
+    void onDetachedFrame(Frame frame) {
+        if (failure != null || !channel.isOpen()) {
+            frame.release();
+            return;
+        }
+        secondsSinceRead = 0;
+        decoder.dispatchFrame(frame);
+        deliverMessages();
+        if (goodbyePending) {
+            onGoodbye();
+        }
+    }
+
+    void onPayloadSocketClosed() {
+        if (!goodbyeReceived && channel.isOpen()) {
+            abortConnection(new IOException("The payload socket was closed"));
+        }
+    }
+
+    void sendRoutingMessage(RoutingMessage message) {
+        router.offerFrame(route, message.encodeFrame());
+    }
+
+    private void deliverMessages() {
         if (peer != null && !receivedMessages.isEmpty()) {
             List<PeerMessage> batch = receivedMessages;
             receivedMessages = new ArrayList<>();
@@ -86,6 +126,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
     public void onHello(NodeInfo node, int version) {
         LOG.debug("Connected to {} with protocol version {}", node.address(), version);
         helloNode = node;
+        this.version = version;
         writer.setVersion(version);
         throttle.releaseReservation();
         if (version >= FrameType.ROUTING.getMinVersion()) {
@@ -98,7 +139,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
     @Override
     public void onRoutingMessage(RoutingMessage message) {
         throttle.releaseReservation();
-        if (peer != null) {
+        if (message instanceof RoutingMessage.PayloadOffer offer) {
+            payloadLink.onOffer(offer.token());
+        } else if (message instanceof RoutingMessage.PayloadReady) {
+            payloadLink.onReady();
+        } else if (peer != null) {
             routing.onMessage(route, peer, getIpAddress(channel.localAddress()), message);
         } else if (helloNode != null && message instanceof RoutingMessage.Introduction introduction) {
             completeHandshake(new Peer(helloNode, introduction.instanceId()), introduction.ipAddresses());
@@ -109,6 +154,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         peer = newPeer;
         context.getCounter(Metric.PEER_OPENED_CONNECTIONS_TOTAL).increment();
         admitted = routing.admitPeer(route, newPeer, getIpAddress(channel.remoteAddress()), ipAddresses);
+        if (admitted
+                && !route.isOutbound()
+                && version >= PayloadLink.MIN_VERSION
+                && channel.pipeline().get(BulkTlsHandler.class) != null) {
+            sendRoutingMessage(payloadLink.createOffer());
+        }
         route.scheduleWrite();
     }
 
@@ -125,15 +176,36 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
                 && reply.requestId() == RoutingProtocol.LIVENESS_REQUEST_ID) {
             routing.onLivenessReply(peer);
         } else {
+            if (getPayloadBytes(message) >= PayloadLink.MIN_PAYLOAD_BYTES) {
+                payloadLink.dialOnce();
+            }
             receivedMessages.add(message);
         }
-        throttle.releaseReservation();
+        if (decoder.getPartialFrameBytes() == 0) {
+            throttle.releaseReservation();
+        }
+    }
+
+    private static int getPayloadBytes(PeerMessage message) {
+        if (message instanceof PeerMessage.Put put) {
+            return put.data().length();
+        }
+        return message instanceof PeerMessage.GetReply reply ? reply.data().length() : 0;
     }
 
     @Override
     public void onGoodbye() {
+        goodbyePending = payloadLink.isReceiving();
+        if (goodbyePending) {
+            return;
+        }
         goodbyeReceived = true;
-        sendGoodbye().addListener(ChannelFutureListener.CLOSE);
+        boolean answering = goodbyeWrite == null;
+        ChannelFuture write = sendGoodbye();
+        // The side that answers cannot know when its last payloads have arrived, so the other one closes.
+        if (!answering || !payloadLink.isEstablished()) {
+            write.addListener(ChannelFutureListener.CLOSE);
+        }
     }
 
     ChannelFuture sendGoodbye() {
@@ -160,7 +232,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
 
     /** Called once a second. Counting calls, not time, keeps a pause of this process from expiring its connections. */
     void checkTimeouts() {
-        secondsSinceRead = throttle.isSuspended() ? 0 : secondsSinceRead + 1;
+        secondsSinceRead = throttle.isSuspended() || payloadLink.isReceiving() ? 0 : secondsSinceRead + 1;
         if (peer == null) {
             checkTimeout("The handshake", secondsSinceRead, HANDSHAKE_TIMEOUT_SECONDS);
         } else if (decoder.getPartialFrameBytes() > 0 || goodbyeWrite != null) {
@@ -168,6 +240,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         } else if (secondsSinceRead >= IDLE_TIMEOUT_SECONDS) {
             sendGoodbye();
         }
+        checkTimeout("A payload", payloadLink.updateStalledSeconds(), STALL_TIMEOUT_SECONDS);
         checkTimeout("Sending", writer.updateStalledSeconds(), STALL_TIMEOUT_SECONDS);
     }
 
@@ -196,6 +269,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
     private void onClosed() {
         decoder.release();
         writer.release();
+        payloadLink.close();
         receivedMessages.forEach(PeerMessage::release);
         if (goodbyeReceived && goodbyeWrite != null && goodbyeWrite.isSuccess()) {
             router.removeRoute(route);

@@ -2,6 +2,7 @@ package io.spongepool.node.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
@@ -22,23 +23,32 @@ record Frame(
         @Nullable PeerMessage message) {
     static final int HEADER_BYTES = 10;
     static final int MAX_BODY_BYTES = 12 << 20;
+    /** Set in the type byte if the payload follows on the {@link PayloadLink}. */
+    private static final int DETACHED = 0x80;
 
     Frame(FrameType type, ByteBuf body, ByteBuf payload, int uncompressedBytes) {
         this(type, body, payload, uncompressedBytes, null);
     }
 
     /** The validated fixed-length prefix of a frame. */
-    record Header(FrameType type, int bodyBytes, int payloadBytes, int uncompressedBytes) {
+    record Header(FrameType type, int bodyBytes, int payloadBytes, int uncompressedBytes, boolean detached) {
         private static final FrameType[] TYPES = FrameType.values();
 
         static Header readFrom(ByteBuf input) {
-            FrameType type = TYPES[MessageDecoder.checkRange("Frame type", input.readUnsignedByte(), TYPES.length - 1)];
+            int typeByte = input.readUnsignedByte();
+            FrameType type = TYPES[MessageDecoder.checkRange("Frame type", typeByte & ~DETACHED, TYPES.length - 1)];
             int maxPayloadBytes = type.hasPayload() ? CoreSettings.MAX_CHUNK_BYTES : 0;
-            return new Header(
+            Header header = new Header(
                     type,
                     MessageDecoder.checkRange("Body length", input.readUnsignedMedium(), MAX_BODY_BYTES),
                     MessageDecoder.checkRange("Payload length", input.readUnsignedMedium(), maxPayloadBytes),
-                    MessageDecoder.checkRange("Uncompressed length", input.readUnsignedMedium(), maxPayloadBytes));
+                    MessageDecoder.checkRange("Uncompressed length", input.readUnsignedMedium(), maxPayloadBytes),
+                    (typeByte & DETACHED) != 0);
+            if (header.detached
+                    && (header.payloadBytes < PayloadLink.MIN_PAYLOAD_BYTES || header.uncompressedBytes != 0)) {
+                throw new CorruptedFrameException("Frame type " + typeByte + " cannot have the lengths in " + header);
+            }
+            return header;
         }
     }
 
@@ -84,6 +94,21 @@ record Frame(
 
     int getLength() {
         return HEADER_BYTES + body.readableBytes() + payload.readableBytes();
+    }
+
+    /** Returns whether the payload is long ciphertext, which need not pass through TLS. */
+    boolean canDetachPayload() {
+        return payload.readableBytes() >= PayloadLink.MIN_PAYLOAD_BYTES
+                && (message instanceof PeerMessage.Put put
+                        ? put.encrypted()
+                        : message instanceof PeerMessage.GetReply reply && reply.encrypted());
+    }
+
+    /** Like {@link #writeHeaderAndBody}, for a payload that follows on the {@link PayloadLink}. */
+    void writeDetachedHeaderAndBody(ByteBuf output) {
+        int typeIndex = output.writerIndex();
+        writeHeaderAndBody(output);
+        output.setByte(typeIndex, output.getByte(typeIndex) | DETACHED);
     }
 
     /** Appends all that precedes the payload to {@code output}. */

@@ -19,6 +19,12 @@ final class FrameDecoder {
         void onRoutingMessage(RoutingMessage message);
 
         void onGoodbye();
+
+        /** Takes ownership of {@code body}. The complete frame must be passed to {@link #dispatchFrame}. */
+        default void onDetachedHeader(Frame.Header header, ByteBuf body) {
+            body.release();
+            throw new CorruptedFrameException("A " + header.type() + " frame refers to a missing payload socket");
+        }
     }
 
     private enum Phase {
@@ -47,6 +53,10 @@ final class FrameDecoder {
         for (ByteBuf section = collectSection(input); section != null; section = collectSection(input)) {
             if (header == null) {
                 decodePrefix(section);
+            } else if (header.detached()) {
+                Frame.Header detachedHeader = header;
+                header = null;
+                listener.onDetachedHeader(detachedHeader, section);
             } else if (body == null) {
                 body = section;
             } else {
@@ -84,7 +94,8 @@ final class FrameDecoder {
         }
     }
 
-    private void dispatchFrame(Frame received) {
+    /** Takes ownership of {@code received}. */
+    void dispatchFrame(Frame received) {
         Frame frame = received.uncompressedBytes() == 0 ? received : Lz4Codec.decompressFrame(received, allocator);
         try {
             switch (frame.type()) {
@@ -106,7 +117,7 @@ final class FrameDecoder {
 
     /** Returns the declared length of the partially received frame, or 0 if no header is pending. */
     int getPartialFrameBytes() {
-        return header == null ? 0 : header.bodyBytes() + header.payloadBytes();
+        return header == null ? 0 : header.bodyBytes() + (header.detached() ? 0 : header.payloadBytes());
     }
 
     void release() {

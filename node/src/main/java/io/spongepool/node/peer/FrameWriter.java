@@ -25,15 +25,20 @@ final class FrameWriter {
     private final PeerContext context;
     private final Channel channel;
     private final SendQueue queue;
+    private final PayloadLink payloadLink;
 
     private @Nullable ByteBuf unsentPayload;
     private @Nullable ChannelPromise pendingGoodbye;
+    /** The length of the payload whose header ends the last batch, if it is for the payload socket. */
+    private int detachedBytes;
+
     private boolean suspended;
 
     private int stalledSeconds;
     private int version = Preamble.MAX_VERSION;
 
-    FrameWriter(PeerContext context, Channel channel, SendQueue queue) {
+    FrameWriter(PeerContext context, Channel channel, SendQueue queue, PayloadLink payloadLink) {
+        this.payloadLink = payloadLink;
         this.context = context;
         this.channel = channel;
         this.queue = queue;
@@ -68,6 +73,7 @@ final class FrameWriter {
 
     /** Not reentrant: call it from a task of the event loop, never from a channel callback. */
     void writeFrames() {
+        writeDetachedPayload();
         if (suspended || !channel.isWritable()) {
             return;
         }
@@ -95,6 +101,13 @@ final class FrameWriter {
             turnBytes += output.readableBytes();
             long delayNanos = context.sendLimiter.consumeBytes(output.readableBytes());
             channel.write(countBytes(output));
+            if (detachedBytes > 0) {
+                turnBytes += detachedBytes;
+                detachedBytes = 0;
+                // The header goes first, so that the receiver has a buffer for the payload.
+                channel.flush();
+                writeDetachedPayload();
+            }
             if (delayNanos > 0 || turnBytes >= MAX_TURN_BYTES) {
                 suspended = true;
                 channel.eventLoop().schedule(this::resumeWriting, delayNanos, TimeUnit.NANOSECONDS);
@@ -110,6 +123,18 @@ final class FrameWriter {
         channel.flush();
     }
 
+    private void writeDetachedPayload() {
+        PayloadWriter payloadWriter = payloadLink.getWriter();
+        if (payloadWriter != null) {
+            payloadWriter.writeSlices();
+        }
+    }
+
+    private boolean isPayloadSocketBusy() {
+        PayloadWriter payloadWriter = payloadLink.getWriter();
+        return payloadWriter != null && !payloadWriter.isIdle();
+    }
+
     private void resumeWriting() {
         suspended = false;
         writeFrames();
@@ -117,7 +142,7 @@ final class FrameWriter {
 
     private void writePendingGoodbye() {
         ChannelPromise promise = pendingGoodbye;
-        if (promise != null) {
+        if (promise != null && !isPayloadSocketBusy() && queue.isEmpty()) {
             pendingGoodbye = null;
             ByteBuf output = context.allocator.directBuffer();
             appendFrame(Frame.encodeGoodbye(), output);
@@ -133,7 +158,7 @@ final class FrameWriter {
             for (Frame frame = pollFrame(); frame != null; frame = length < minBytes ? pollFrame() : null) {
                 frames.add(frame);
                 length += frame.getLength();
-                if (frame.payload().readableBytes() > MAX_COPIED_PAYLOAD_BYTES) {
+                if (frame.payload().readableBytes() > MAX_COPIED_PAYLOAD_BYTES || frame.canDetachPayload()) {
                     length -= frame.payload().readableBytes();
                     break;
                 }
@@ -150,24 +175,34 @@ final class FrameWriter {
         }
     }
 
-    /** Returns the next queued frame that the peer's protocol version supports. */
+    /** Returns the next queued frame that can be written now and that the peer's protocol version supports. */
     private @Nullable Frame pollFrame() {
-        for (Frame frame = queue.poll(); frame != null; frame = queue.poll()) {
-            Frame converted = frame.convertToVersion(version);
-            if (converted != null) {
+        while (true) {
+            Frame frame = isPayloadSocketBusy() ? queue.pollControlFrame() : queue.poll();
+            Frame converted = frame == null ? null : frame.convertToVersion(version);
+            if (frame == null || converted != null) {
                 return converted;
             }
         }
-        return null;
     }
 
     private void appendFrame(Frame frame, ByteBuf output) {
-        frame.writeHeaderAndBody(output);
-        if (frame.payload().readableBytes() > MAX_COPIED_PAYLOAD_BYTES) {
+        if (frame.canDetachPayload()) {
+            payloadLink.dialOnce();
+        }
+        PayloadWriter payloadWriter = payloadLink.getWriter();
+        if (payloadWriter != null && frame.canDetachPayload()) {
+            frame.writeDetachedHeaderAndBody(output);
+            detachedBytes = frame.payload().readableBytes();
+            payloadWriter.startPayload(frame.payload().retain());
+        } else if (frame.payload().readableBytes() > MAX_COPIED_PAYLOAD_BYTES) {
+            frame.writeHeaderAndBody(output);
             unsentPayload = frame.payload().retain();
         } else {
+            frame.writeHeaderAndBody(output);
             output.writeBytes(frame.payload());
         }
+
         frame.release();
     }
 

@@ -87,7 +87,8 @@ final class MessageDecoder {
                         readLong(),
                         readLong(),
                         checkRange("Get offset", readInt(), CoreSettings.MAX_CHUNK_BYTES),
-                        checkRange("Get length", readInt(), CoreSettings.MAX_CHUNK_BYTES));
+                        checkRange("Get length", readInt(), CoreSettings.MAX_CHUNK_BYTES),
+                        version >= 3 && readBoolean());
             case GET_REPLY -> new PeerMessage.GetReply(readLong(), readLoad(), payload);
             case GET_FAILURE ->
                 new PeerMessage.GetFailure(readLong(), readLoad(), readEnum(PeerMessage.GetError.values()));

@@ -48,6 +48,9 @@ final class MessageEncoder {
         } else if (message instanceof PeerMessage.Get get) {
             output.writeLong(get.requestId()).writeLong(get.ownerId()).writeLong(get.sequence());
             output.writeInt(get.offset()).writeInt(get.length());
+            if (version >= 3) {
+                output.writeBoolean(get.encrypted());
+            }
             return FrameType.GET;
         } else if (message instanceof PeerMessage.Delete delete) {
             output.writeLong(delete.requestId()).writeLong(delete.ownerId());

@@ -7,6 +7,8 @@ import java.security.SecureRandom;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The budgets and counters that all connections of a node share. Thread-safe. */
@@ -18,6 +20,9 @@ final class PeerContext {
     final RateLimiter receiveLimiter;
     final ReceiveBudget receiveBudget = new ReceiveBudget();
     final AddressBook addressBook = new AddressBook();
+    /** The accepted connections whose payload socket may still arrive. */
+    final Map<UUID, PayloadLink> payloadLinksByToken = new ConcurrentHashMap<>();
+
     final LocalAddresses localAddresses;
     final ReachabilityCheck reachability = new ReachabilityCheck();
     private final Map<Metric, LongAdder> counters = new EnumMap<>(Metric.class);

@@ -131,6 +131,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
         connector.routing.checkReachability();
     }
 
+    /** Does what the idle timeout does, for tests. */
+    void closeConnectionsInOrder() {
+        router.submitToAll(Connection::sendGoodbye);
+    }
+
     /** Closes all sockets, drops unsent messages and waits for the threads. Do not call it from a core task. */
     @Override
     public void close() {

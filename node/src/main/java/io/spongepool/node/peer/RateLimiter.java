@@ -23,6 +23,11 @@ final class RateLimiter {
                 : (int) Math.max(MIN_TRANSFER_BYTES, Math.min(MAX_TRANSFER_BYTES, bytesPerSecond / 1000));
     }
 
+    /** The same for bytes that are not copied, which only a cap divides. */
+    int getUncopiedTransferBytes() {
+        return bytesPerSecond == 0 ? Integer.MAX_VALUE : getTransferBytes();
+    }
+
     /** Records a transfer and returns the nanoseconds to wait before the next one. */
     long consumeBytes(int byteCount) {
         if (bytesPerSecond == 0) {

@@ -13,6 +13,7 @@ final class ReadThrottle {
     private final Channel channel;
     private ReceiveBudget.@Nullable Reservation reservation;
     private boolean rateLimited;
+    private boolean paused;
     private long resumeNanos;
 
     ReadThrottle(PeerContext context, Channel channel) {
@@ -35,6 +36,11 @@ final class ReadThrottle {
         updateAutoRead();
     }
 
+    /** Takes effect with the next {@link #recordRead}. */
+    void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
     void releaseReservation() {
         if (reservation != null) {
             context.receiveBudget.releaseReservation(reservation);
@@ -43,7 +49,7 @@ final class ReadThrottle {
     }
 
     boolean isSuspended() {
-        return rateLimited || (reservation != null && !reservation.isGranted());
+        return paused || rateLimited || (reservation != null && !reservation.isGranted());
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.

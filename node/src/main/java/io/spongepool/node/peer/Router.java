@@ -234,7 +234,7 @@ final class Router {
         }
     }
 
-    private void submitToAll(Consumer<Connection> action) {
+    synchronized void submitToAll(Consumer<Connection> action) {
         routes.forEach(route -> route.submitAction(action));
     }
 

@@ -7,6 +7,7 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 
 /** The body of a {@link FrameType#ROUTING} frame. The transport handles it; the state machines never see it. */
 sealed interface RoutingMessage {
@@ -21,7 +22,9 @@ sealed interface RoutingMessage {
         DIAL_REPLY,
         ADDRESS_CONFLICT,
         ECHO_REQUEST,
-        ECHO_REPLY
+        ECHO_REPLY,
+        PAYLOAD_OFFER,
+        PAYLOAD_READY
     }
 
     /** Completes the handshake. {@code instanceId} is random for each process, and never 0. */
@@ -46,6 +49,12 @@ sealed interface RoutingMessage {
 
     /** {@code error} is empty after a success. */
     record EchoReply(long requestId, String error, ByteBuffer content) implements RoutingMessage {}
+
+    /** Lets the dialing side open a {@link PayloadLink}, which starts with {@code token}. */
+    record PayloadOffer(UUID token) implements RoutingMessage {}
+
+    /** The payload socket has been accepted. */
+    record PayloadReady() implements RoutingMessage {}
 
     default Frame encodeFrame() {
         ByteBuf body = Unpooled.buffer(64);
@@ -74,6 +83,12 @@ sealed interface RoutingMessage {
             body.writeLong(reply.requestId());
             encoder.writeString(reply.error());
             body.writeBytes(reply.content().duplicate());
+        } else if (this instanceof PayloadOffer offer) {
+            encoder.writeEnum(Kind.PAYLOAD_OFFER);
+            body.writeLong(offer.token().getMostSignificantBits())
+                    .writeLong(offer.token().getLeastSignificantBits());
+        } else if (this instanceof PayloadReady) {
+            encoder.writeEnum(Kind.PAYLOAD_READY);
         } else {
             encoder.writeEnum(Kind.ADDRESS_CONFLICT);
             encoder.writeString(((AddressConflict) this).address());
@@ -87,6 +102,8 @@ sealed interface RoutingMessage {
                     case INTRODUCTION -> new Introduction(decoder.readLong(), readIpAddresses(decoder));
                     case LOOKUP_REQUEST -> new LookupRequest(decoder.readString());
                     case LOOKUP_REPLY -> new LookupReply(decoder.readString(), readIpAddresses(decoder));
+                    case PAYLOAD_OFFER -> new PayloadOffer(new UUID(decoder.readLong(), decoder.readLong()));
+                    case PAYLOAD_READY -> new PayloadReady();
                     case DIAL_REQUEST -> new DialRequest();
                     case DIAL_REPLY -> new DialReply(decoder.readString());
                     case ADDRESS_CONFLICT -> new AddressConflict(decoder.readString());

@@ -46,6 +46,15 @@ final class SendQueue {
         return frame;
     }
 
+    /** Like {@link #poll}, but leaves the frames with a payload. */
+    synchronized @Nullable Frame pollControlFrame() {
+        return controlFrames.isEmpty() ? null : poll();
+    }
+
+    synchronized boolean isEmpty() {
+        return controlFrames.isEmpty() && dataFrames.isEmpty();
+    }
+
     void transferFrames(SendQueue target) {
         for (Frame frame = poll(); frame != null; frame = poll()) {
             if (!target.offer(frame)) {

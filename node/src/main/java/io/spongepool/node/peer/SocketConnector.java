@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -31,7 +30,6 @@ final class SocketConnector {
 
     private static final int TCP_USER_TIMEOUT_MILLIS = 5000;
     private static final int RESOLVER_THREAD_COUNT = 4;
-    private static final int MAX_READS_PER_TURN = 8;
 
     final RoutingProtocol routing;
 
@@ -117,8 +115,8 @@ final class SocketConnector {
         });
     }
 
-    private void connectRoute(Route route, EventLoop eventLoop) {
-        Bootstrap bootstrap = new Bootstrap()
+    static Bootstrap createBootstrap(EventLoop eventLoop) {
+        return new Bootstrap()
                 .group(eventLoop)
                 .channel(EpollSocketChannel.class)
                 .disableResolver()
@@ -133,10 +131,13 @@ final class SocketConnector {
                         return true;
                     }
                 });
+    }
+
+    private void connectRoute(Route route, EventLoop eventLoop) {
         new Dial(
                         context,
                         route.target,
-                        bootstrap,
+                        createBootstrap(eventLoop),
                         eventLoop,
                         () -> routing.sendLookup(route.target.address()),
                         (channel, target) -> startHandshake((EpollSocketChannel) channel, target, route))
@@ -165,6 +166,19 @@ final class SocketConnector {
 
     private void configureChannel(EpollSocketChannel channel, Route route, @Nullable SslContext tls) {
         Connection connection = new Connection(context, router, routing, route, channel);
+        configureSocket(channel, context);
+        if (tls != null) {
+            channel.pipeline()
+                    .addLast(
+                            route.isOutbound()
+                                    ? new BulkTlsHandler(tls, context.allocator)
+                                    : new SocketTypeDetector(context, router, route, tls));
+        }
+        route.attachConnection(connection, channel.eventLoop());
+        channel.pipeline().addLast(connection);
+    }
+
+    static void configureSocket(EpollSocketChannel channel, PeerContext context) {
         int sliceBytes = context.sendLimiter.getTransferBytes();
         channel.config()
                 .setAllocator(context.allocator)
@@ -172,14 +186,8 @@ final class SocketConnector {
                 // Keeps the backlog in the send queue, where control frames overtake it.
                 .setTcpNotSentLowAt(sliceBytes)
                 .setTcpUserTimeout(TCP_USER_TIMEOUT_MILLIS)
-                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(context.receiveLimiter.getTransferBytes())
-                        .maxMessagesPerRead(MAX_READS_PER_TURN))
+                .setRecvByteBufAllocator(new ReadAllocator(context.receiveLimiter.getTransferBytes()))
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(sliceBytes, sliceBytes + sliceBytes / 4));
-        if (tls != null) {
-            channel.pipeline().addLast(new BulkTlsHandler(tls, context.allocator));
-        }
-        route.attachConnection(connection, channel.eventLoop());
-        channel.pipeline().addLast(connection);
     }
 
     void close() {

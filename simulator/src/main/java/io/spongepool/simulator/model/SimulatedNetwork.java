@@ -40,7 +40,10 @@ public final class SimulatedNetwork {
         }
         Content content = consumePayload(message);
         if (content != null && message instanceof PeerMessage.Put put) {
-            Violation.check(SimulatedCodec.isEncrypted(content), "Security: {0} sends plaintext", sender.info);
+            Violation.check(
+                    put.encrypted() && SimulatedCodec.isEncrypted(content),
+                    "Security: {0} sends plaintext",
+                    sender.info);
             receiver.audit.onPutSent(sender, put.sequence(), content);
         }
         if (content == null) {

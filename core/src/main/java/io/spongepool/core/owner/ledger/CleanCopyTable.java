@@ -116,7 +116,8 @@ public final class CleanCopyTable {
                         0,
                         group.id(),
                         Priority.LOWEST,
-                        data),
+                        data,
+                        chunk.isEncrypted()),
                 RequestTable.DATA_TIMEOUT_NANOS,
                 reply -> {
                     unansweredPuts.remove(copy);

@@ -261,7 +261,12 @@ public final class CopyReader {
             holders.sendRequest(
                     holder,
                     id -> new PeerMessage.Get(
-                            id, identity.getOwnerId(), location.sequence(), range.offset(), range.length()),
+                            id,
+                            identity.getOwnerId(),
+                            location.sequence(),
+                            range.offset(),
+                            range.length(),
+                            range.chunk().isEncrypted()),
                     holder.isUnreachable() ? RequestTable.CONTROL_TIMEOUT_NANOS : RequestTable.DATA_TIMEOUT_NANOS,
                     reply -> {
                         transfer.finish();

@@ -90,6 +90,12 @@ public final class Chunk {
         return encoding == null ? 1 : encoding.getBlockBytes();
     }
 
+    /** Returns false for chunks that never leave this machine, and for stripes of storage format 1. */
+    public boolean isEncrypted() {
+        Chunk dataChunk = isParity() && stripe != null ? stripe.getMembers().get(0) : this;
+        return dataChunk.encoding != null && dataChunk.encoding.isEncrypted();
+    }
+
     public int getChecksum() {
         return checksum;
     }

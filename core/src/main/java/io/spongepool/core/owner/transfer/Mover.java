@@ -248,7 +248,8 @@ public final class Mover {
                                 cleanCopies.hasCopy(chunk) || (chunk.isParity() && target == PutTarget.DISK),
                                 context.settings),
                         destination.priority(),
-                        move.getData().share()),
+                        move.getData().share(),
+                        chunk.isEncrypted()),
                 RequestTable.DATA_TIMEOUT_NANOS,
                 reply -> {
                     holder.getPutWindow().addBytes(reservation.inMemory(), -move.getSlotBytes());

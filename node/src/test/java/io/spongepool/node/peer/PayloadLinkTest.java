@@ -1,0 +1,182 @@
+package io.spongepool.node.peer;
+
+import static io.spongepool.node.peer.TestMessages.consumePayload;
+import static io.spongepool.node.peer.TestMessages.createRandomBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.status.Metric;
+import io.spongepool.node.buffer.NodeAllocator;
+import io.spongepool.node.security.CredentialFiles;
+import io.spongepool.node.security.Credentials;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class PayloadLinkTest {
+    private static final int MIB = 1 << 20;
+
+    private final NodeAllocator allocator = new NodeAllocator();
+    private final List<TestPeer> peers = new ArrayList<>();
+    private Credentials credentials;
+
+    @BeforeEach
+    void generateCredentials(@TempDir Path directory) throws IOException {
+        CredentialFiles.generate(directory);
+        credentials = Credentials.load(directory);
+    }
+
+    @AfterEach
+    void closeAndCheckForLeaks() {
+        for (TestPeer peer : peers) {
+            peer.close();
+            peer.deliveries.forEach(delivery -> delivery.message().release());
+        }
+        allocator.close();
+        assertThat(allocator.hasLiveBuffers()).as("leaked buffers").isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "50, 0", "0, 50"})
+    void carriesOnlyCiphertextInBothDirections(int sendMibPerSecond, int receiveMibPerSecond) throws Exception {
+        TestPeer dialer = startPeer(sendMibPerSecond, receiveMibPerSecond);
+        TestPeer acceptor = startPeer(sendMibPerSecond, receiveMibPerSecond);
+        establishLink(dialer, acceptor);
+        Random random = new Random(1);
+        for (List<TestPeer> pair : List.of(List.of(dialer, acceptor), List.of(acceptor, dialer))) {
+            long expectedBytes = pair.get(0).getMetric(Metric.PEER_PAYLOAD_SOCKET_BYTES_TOTAL);
+            Set<Long> pendingLengths = new HashSet<>();
+            while (pendingLengths.size() < 60) {
+                int length = pendingLengths.isEmpty() ? 4 * MIB : 1 + random.nextInt(1 << (14 + random.nextInt(7)));
+                boolean encrypted = random.nextInt(4) > 0;
+                if (pendingLengths.add((long) length)) {
+                    pair.get(0).sendTo(pair.get(1), createReply(length, encrypted));
+                    expectedBytes += encrypted && length >= PayloadLink.MIN_PAYLOAD_BYTES ? length : 0;
+                }
+            }
+            while (!pendingLengths.isEmpty()) {
+                assertThat(pendingLengths.remove(takeVerifiedReply(pair.get(1))))
+                        .isTrue();
+            }
+            assertThat(pair.get(0).getMetric(Metric.PEER_PAYLOAD_SOCKET_BYTES_TOTAL))
+                    .isEqualTo(expectedBytes);
+            assertThat(pair.get(0).disconnects).isEmpty();
+            assertThat(pair.get(0).getMetric(Metric.PEER_CONNECTIONS)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void deliversControlMessageBeforePayloadInTransit() throws Exception {
+        TestPeer sender = startPeer(0, 0);
+        TestPeer receiver = startPeer(0, 2);
+        establishLink(sender, receiver);
+        sender.sendTo(receiver, createReply(4 * MIB, true));
+        await().until(() -> receiver.getMetric(Metric.PEER_PARTIAL_BYTES) > 0);
+        sender.sendTo(receiver, new PeerMessage.Probe(1));
+
+        assertThat(receiver.takeDelivery().message()).isEqualTo(new PeerMessage.Probe(1));
+        assertThat(takeVerifiedReply(receiver)).isEqualTo(4 * MIB);
+    }
+
+    /** The idle timeout of either side ends the connection while payloads wait for the rate cap. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void losesNoPayloadInOrderlyClose(boolean senderCloses) throws Exception {
+        TestPeer sender = startPeer(0, 0);
+        TestPeer receiver = startPeer(0, 4);
+        establishLink(sender, receiver);
+        for (int index = 0; index < 3; index++) {
+            sender.sendTo(receiver, createReply(MIB + index, true));
+        }
+        (senderCloses ? sender : receiver).network.closeConnectionsInOrder();
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(takeVerifiedReply(receiver)).isEqualTo(MIB + index);
+        }
+        for (TestPeer peer : peers) {
+            await().until(() -> peer.getMetric(Metric.PEER_CONNECTIONS) == 0);
+            assertThat(peer.getMetric(Metric.PEER_FAILED_CONNECTIONS_TOTAL)).isZero();
+        }
+    }
+
+    @Test
+    void releasesPartialPayloadAfterSenderStops() throws Exception {
+        TestPeer sender = startPeer(1, 0);
+        TestPeer receiver = startPeer(0, 0);
+        establishLink(sender, receiver);
+        sender.sendTo(receiver, createReply(4 * MIB, true));
+        await().until(() -> receiver.getMetric(Metric.PEER_PARTIAL_BYTES) > 0);
+        sender.close();
+
+        assertThat(receiver.takeDisconnect()).isEqualTo(sender.node.address());
+        await().until(() -> receiver.getMetric(Metric.PEER_PARTIAL_BYTES) == 0 && !allocator.hasLiveBuffers());
+    }
+
+    @Test
+    void rejectsSocketWithUnknownToken() throws Exception {
+        TestPeer dialer = startPeer(0, 0);
+        TestPeer acceptor = startPeer(0, 0);
+        dialer.sendTo(acceptor, new PeerMessage.Probe(1));
+        acceptor.takeDelivery();
+        try (Socket socket = new Socket()) {
+            socket.connect(acceptor.settings.bindAddress());
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(PayloadLink.PREAMBLE_BYTES)
+                            .putInt(PayloadLink.MAGIC)
+                            .array());
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        await().until(() -> acceptor.getMetric(Metric.PEER_REJECTED_CONNECTIONS_TOTAL) == 1);
+        establishLink(dialer, acceptor);
+    }
+
+    private void establishLink(TestPeer dialer, TestPeer acceptor) throws InterruptedException {
+        while (dialer.getMetric(Metric.PEER_PAYLOAD_SOCKET_BYTES_TOTAL) == 0) {
+            dialer.sendTo(acceptor, createReply(PayloadLink.MIN_PAYLOAD_BYTES, true));
+            takeVerifiedReply(acceptor);
+        }
+    }
+
+    private PeerMessage createReply(int length, boolean encrypted) {
+        return new PeerMessage.GetReply(
+                length,
+                TestMessages.LOAD,
+                TestMessages.createPayload(allocator, createRandomBytes(length, length)),
+                encrypted);
+    }
+
+    /** Returns the length of the reply. */
+    private static long takeVerifiedReply(TestPeer receiver) throws InterruptedException {
+        PeerMessage.GetReply reply =
+                (PeerMessage.GetReply) receiver.takeDelivery().message();
+        int length = (int) reply.requestId();
+        assertThat(Arrays.mismatch(consumePayload(reply), createRandomBytes(length, length)))
+                .isEqualTo(-1);
+        return length;
+    }
+
+    private TestPeer startPeer(long sendMibPerSecond, long receiveMibPerSecond) throws IOException {
+        TestPeer peer = new TestPeer(
+                TestPeer.createSettings(sendMibPerSecond * MIB, receiveMibPerSecond * MIB), credentials, allocator);
+        peers.add(peer);
+        return peer;
+    }
+}
