@@ -17,8 +17,11 @@ import java.util.List;
 final class TailSplitter {
     /** Parity and padding should add at most this fraction of a file's length. */
     private static final int MAX_OVERHEAD_DIVISOR = 4;
-    /** A shorter chunk costs more in messages and metadata than it saves. */
     private static final int MIN_PIECE_BYTES = 8 << 10;
+    /** A put costs about as much CPU as this many bytes, so shorter pieces save space but cost time. */
+    private static final int EFFICIENT_PIECE_BYTES = 128 << 10;
+    /** The shortest piece grows by this much with each file of the session, which bounds that time. */
+    private static final int PIECE_BYTES_PER_FILE = 32;
 
     private final NodeContext context;
     private final CopyLedger ledger;
@@ -46,10 +49,11 @@ final class TailSplitter {
         long limitBytes = file.getLength() / MAX_OVERHEAD_DIVISOR
                 - tail.get(0).getOffset() / Math.max(width, 2 * MAX_OVERHEAD_DIVISOR)
                 - DiskStore.BLOCK_BYTES;
-        int bestBytes = 0;
+        int minPieceBytes = Math.min(EFFICIENT_PIECE_BYTES, Math.max(MIN_PIECE_BYTES, file.getSession().getFiles().size() * PIECE_BYTES_PER_FILE));
+ int bestBytes = 0;
         long bestParityBytes = DiskStore.getSlotBytes(maxLength);
         for (int bytes = Integer.highestOneBit(maxLength - 1);
-                bytes >= MIN_PIECE_BYTES && bestParityBytes > limitBytes;
+                bytes >= minPieceBytes && bestParityBytes > limitBytes;
                 bytes /= 2) {
             List<Integer> lengths = listPieceLengths(tail, bytes);
             if (lengths.size() > 2 * width) {
