@@ -133,7 +133,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
     /** Does what the idle timeout does, for tests. */
     void closeConnectionsInOrder() {
-        router.submitToAll(Connection::sendGoodbye);
+        router.submitToAll(connection -> {
+            var unused = connection.sendGoodbye();
+        });
     }
 
     /** Closes all sockets, drops unsent messages and waits for the threads. Do not call it from a core task. */

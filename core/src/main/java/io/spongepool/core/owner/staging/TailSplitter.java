@@ -17,6 +17,7 @@ import java.util.List;
 final class TailSplitter {
     /** Parity and padding should add at most this fraction of a file's length. */
     private static final int MAX_OVERHEAD_DIVISOR = 4;
+
     private static final int MIN_PIECE_BYTES = 8 << 10;
     /** A put costs about as much CPU as this many bytes, so shorter pieces save space but cost time. */
     private static final int EFFICIENT_PIECE_BYTES = 128 << 10;
@@ -49,8 +50,10 @@ final class TailSplitter {
         long limitBytes = file.getLength() / MAX_OVERHEAD_DIVISOR
                 - tail.get(0).getOffset() / Math.max(width, 2 * MAX_OVERHEAD_DIVISOR)
                 - DiskStore.BLOCK_BYTES;
-        int minPieceBytes = Math.min(EFFICIENT_PIECE_BYTES, Math.max(MIN_PIECE_BYTES, file.getSession().getFiles().size() * PIECE_BYTES_PER_FILE));
- int bestBytes = 0;
+        int minPieceBytes = Math.min(
+                EFFICIENT_PIECE_BYTES,
+                Math.max(MIN_PIECE_BYTES, file.getSession().getFiles().size() * PIECE_BYTES_PER_FILE));
+        int bestBytes = 0;
         long bestParityBytes = DiskStore.getSlotBytes(maxLength);
         for (int bytes = Integer.highestOneBit(maxLength - 1);
                 bytes >= minPieceBytes && bestParityBytes > limitBytes;
