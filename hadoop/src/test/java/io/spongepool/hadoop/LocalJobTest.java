@@ -382,6 +382,8 @@ class LocalJobTest {
         LocalCluster cluster = Fixtures.configureCluster(directory)
                 .nodeCount(1)
                 .diskBytes(8 * MIB)
+                // The jobs' repetitive bytes must fill it.
+                .setting("network.compression", "false")
                 .start();
         socket = cluster.getNode(0).getSocket();
         return cluster;
