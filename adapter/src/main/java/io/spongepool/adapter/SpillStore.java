@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,8 @@ public final class SpillStore implements AutoCloseable {
     private final Map<SpillCounter, Long> publishedCounters = new EnumMap<>(SpillCounter.class);
     private @Nullable OpenListener openListener;
     private @Nullable Fallback bypass;
+    private LongSupplier sizeEstimator = () -> 0;
+    private long announcedBytes;
     private long failedOpenNanos;
     private volatile @Nullable SpillSession session;
     private volatile boolean isClosed;
@@ -79,6 +82,18 @@ public final class SpillStore implements AutoCloseable {
 
     public synchronized void setOpenListener(OpenListener listener) {
         openListener = listener;
+    }
+
+    /** {@code estimator} returns the bytes that the attempt will spill in all, or 0. It runs for each new file. */
+    public synchronized void setSizeEstimator(LongSupplier estimator) {
+        sizeEstimator = estimator;
+    }
+
+    /** Extrapolates a shuffle's size from the inputs that are fetched so far. Returns 0 before the first. */
+    public static long estimateShuffleBytes(long fetchedBytes, long fetchedCount, long inputCount) {
+        return fetchedCount <= 0
+                ? 0
+                : (long) ((double) fetchedBytes / fetchedCount * Math.max(fetchedCount, inputCount));
     }
 
     public FailureRecord getFailureRecord() {
@@ -172,12 +187,25 @@ public final class SpillStore implements AutoCloseable {
     private @Nullable SpillFile createHead() {
         if (tryOpen() && session != null && fallback.get() == null) {
             try {
+                announceSize(session);
                 return session.createFile();
             } catch (IOException e) {
                 switchToLocalDisk(SpillCounter.FALLBACK_NO_NODE, e.toString());
             }
         }
         return null;
+    }
+
+    /** An announcement costs a message, so it is repeated only after a change of an eighth. */
+    private void announceSize(SpillSession current) {
+        long bytes = sizeEstimator.getAsLong();
+        if (bytes > 0 && Math.abs(bytes - announcedBytes) > announcedBytes / 8) {
+            if (announcedBytes == 0) {
+                LOGGER.info("{} expects to spill {} bytes", taskName, bytes);
+            }
+            announcedBytes = bytes;
+            current.setExpectedBytes(bytes);
+        }
     }
 
     /** Takes no lock; see {@link #switchToLocalDisk}. */

@@ -87,6 +87,13 @@ class SpillStoreTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0, 10, 0", "300, 3, 10, 1000", "300, 3, 0, 300"})
+    void extrapolatesShuffleSize(long fetchedBytes, long fetchedCount, long inputCount, long expectedBytes) {
+        assertThat(SpillStore.estimateShuffleBytes(fetchedBytes, fetchedCount, inputCount))
+                .isEqualTo(expectedBytes);
+    }
+
     @Test
     void rejectsNegativeReadLength() throws IOException {
         try (SpillStore store = createStore(3);

@@ -35,6 +35,10 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
             store.switchToLocalDisk(SpillCounter.FALLBACK_UNSUPPORTED, e.toString());
             return super.createMergeManager(context);
         }
+        store.setSizeEstimator(() -> SpillStore.estimateShuffleBytes(
+                context.getReduceShuffleBytes().getValue(),
+                context.getShuffledMapsCounter().getValue(),
+                context.getJobConf().getNumMapTasks()));
         reaper = SessionReaper.watchCurrentThread(attempt);
         SpillFileSystem fileSystem = attempt.createFileSystem();
         LocalFileSystem localFileSystem = new LocalFileSystem(fileSystem);

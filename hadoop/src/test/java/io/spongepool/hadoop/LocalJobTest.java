@@ -104,6 +104,7 @@ class LocalJobTest {
         assertThat(job.getCounter(SPILLED_BYTES)).isBetween(mapOutputBytes * 19 / 10, mapOutputBytes * 2);
         assertThat(job.getCounter(REMOTE_MEMORY_BYTES)).isBetween(mapOutputBytes / 2, job.getCounter(SPILLED_BYTES));
         assertThat(job.getCounter(BLOCKED_MILLIS)).isPositive();
+        assertThat(job.readLog()).containsPattern("_r_000000_0 expects to spill [1-9]");
         assertThat(job.getCounter(FALLBACK_TASKS)).isZero();
     }
 

@@ -23,7 +23,9 @@ import org.apache.spark.storage.TempShuffleBlockId;
 import org.jspecify.annotations.Nullable;
 import scala.Product2;
 import scala.Tuple2;
+import scala.Tuple3;
 import scala.collection.Iterator;
+import scala.collection.Seq;
 
 /** Called by the classes that {@link SparkRewritePlan} names. It uses only methods that Spark 3.3 to 4 share. */
 public final class SparkHooks {
@@ -90,6 +92,23 @@ public final class SparkHooks {
     public static <T> Iterator<T> checkRows(Iterator<T> rows) {
         TaskState task = findTask();
         return task == null ? rows : ITERATOR_FACTORY.wrapIterator(rows, task.store.getFailureRecord());
+    }
+
+    /** Adds up the blocks that a shuffle reader will fetch. Each element is an executor and its (id, size, index). */
+    public static Iterator<?> measureShuffleInput(Iterator<Tuple2<?, Seq<Tuple3<?, Long, ?>>>> blocksByExecutor) {
+        TaskState task = findTask();
+        if (task == null) {
+            return blocksByExecutor;
+        }
+        Tuple2<Iterator<Tuple2<?, Seq<Tuple3<?, Long, ?>>>>, Iterator<Tuple2<?, Seq<Tuple3<?, Long, ?>>>>> copies =
+                blocksByExecutor.duplicate();
+        while (copies._1().hasNext()) {
+            Iterator<Tuple3<?, Long, ?>> blocks = copies._1().next()._2().iterator();
+            while (blocks.hasNext()) {
+                task.shuffleInputBytes.addAndGet(blocks.next()._2());
+            }
+        }
+        return copies._2();
     }
 
     public static void checkFailure() {

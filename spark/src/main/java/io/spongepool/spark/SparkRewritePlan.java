@@ -70,10 +70,16 @@ final class SparkRewritePlan extends RewritePlan {
             SINGLE_SPILL_WRITER + ".transferMapSpillFile(Ljava/io/File;[J[J)V",
             HOOKS + "transferSingleSpill(L" + SINGLE_SPILL_WRITER + ";Ljava/io/File;[J[J)V");
 
+    private static final CallSite LIST_SHUFFLE_BLOCKS = new CallSite(
+            FILTER_RESULT,
+            SPARK + "MapOutputTracker.getMapSizesByExecutorId(IIIII)" + ITERATOR,
+            HOOKS + "measureShuffleInput(" + ITERATOR + ")" + ITERATOR);
+
     SparkRewritePlan() {
         super("Spark");
         addSpillClasses();
         addTaskClasses();
+        addTaskClass(SPARK + "shuffle/sort/SortShuffleManager", LIST_SHUFFLE_BLOCKS);
     }
 
     /** The class checks decide for an application that has repackaged Spark without its version file. */

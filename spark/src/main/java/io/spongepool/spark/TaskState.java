@@ -20,6 +20,9 @@ final class TaskState {
     /** The bytes that the task has written to per-partition shuffle files. */
     final AtomicLong partitionBytes = new AtomicLong();
 
+    /** The size of the shuffle blocks that the task reads, which stands for the size of its spills. */
+    final AtomicLong shuffleInputBytes = new AtomicLong();
+
     TaskState(TaskContext context) {
         String taskName = SparkEnv.get().conf().get("spark.app.id", "spark") + " stage " + context.stageId() + "."
                 + context.stageAttemptNumber() + " partition " + context.partitionId() + " TID "
@@ -28,6 +31,7 @@ final class TaskState {
                 SparkAgent.getSocket(),
                 taskName,
                 isLastAttempt(context, SparkEnv.get().conf()));
+        store.setSizeEstimator(shuffleInputBytes::get);
     }
 
     private static boolean isLastAttempt(TaskContext context, SparkConf configuration) {

@@ -97,6 +97,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
                     .isEqualTo(sumTaskUpdates(eventDirectory, "SPILLED_BYTES"))
                     .isEqualTo(sumTaskUpdates(eventDirectory, "(?:LOCAL|REMOTE)_(?:MEMORY|DISK)_BYTES"));
             assertThat(sumTaskUpdates(eventDirectory, "BLOCKED_MILLIS")).isPositive();
+            assertThat(job.findLogLines("expects to spill")).isNotEmpty();
         }
     }
 

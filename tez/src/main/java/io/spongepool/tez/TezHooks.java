@@ -2,6 +2,7 @@ package io.spongepool.tez;
 
 import io.spongepool.adapter.RetryPolicy;
 import io.spongepool.adapter.SpillCounter;
+import io.spongepool.adapter.SpillStore;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -11,13 +12,18 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.tez.common.counters.TaskCounter;
 import org.apache.tez.common.counters.TezCounters;
 import org.apache.tez.dag.records.TezTaskAttemptID;
 import org.apache.tez.runtime.LogicalIOProcessorRuntimeTask;
 import org.apache.tez.runtime.RuntimeTask;
+import org.apache.tez.runtime.api.AbstractLogicalInput;
+import org.apache.tez.runtime.api.LogicalInput;
 import org.apache.tez.runtime.api.ProcessorContext;
 import org.apache.tez.runtime.api.TaskFailureType;
 import org.apache.tez.runtime.api.impl.TezUmbilical;
+import org.apache.tez.runtime.library.input.OrderedGroupedKVInput;
+import org.apache.tez.runtime.library.input.UnorderedKVInput;
 import org.jspecify.annotations.Nullable;
 
 /** Called by the classes that {@link TezAgent} rewrites. */
@@ -28,12 +34,12 @@ public final class TezHooks {
 
     public static void initializeTask(LogicalIOProcessorRuntimeTask task) throws Exception {
         TezTaskAttemptID id = task.getTaskAttemptID();
-        RUNNING_ATTEMPTS.put(
+        Attempt attempt = Attempt.begin(
                 id.toString(),
-                Attempt.begin(
-                        id.toString(),
-                        RetryPolicy.isLastAttempt(id.getId(), readMaxFailureCount(task)),
-                        failure -> failTask(task, failure)));
+                RetryPolicy.isLastAttempt(id.getId(), readMaxFailureCount(task)),
+                failure -> failTask(task, failure));
+        attempt.getStore().setSizeEstimator(() -> estimateShuffleBytes(task));
+        RUNNING_ATTEMPTS.put(id.toString(), attempt);
         task.initialize();
     }
 
@@ -91,6 +97,25 @@ public final class TezHooks {
         return configuration.getBoolean("tez.runtime.optimize.shared.fetch", false)
                 ? FileSystem.getLocal(configuration)
                 : getInputFileSystem(configuration);
+    }
+
+    private static long estimateShuffleBytes(LogicalIOProcessorRuntimeTask task) {
+        long inputCount = 0;
+        for (LogicalInput input : task.getInputs().values()) {
+            if (input instanceof OrderedGroupedKVInput || input instanceof UnorderedKVInput) {
+                inputCount += ((AbstractLogicalInput) input).getNumPhysicalInputs();
+            }
+        }
+        if (inputCount == 0) {
+            return 0;
+        }
+        // This returns a copy, so the lookups add no counters to the task.
+        TezCounters counters = task.getCounters();
+        return SpillStore.estimateShuffleBytes(
+                counters.findCounter(TaskCounter.SHUFFLE_BYTES).getValue(),
+                counters.findCounter(TaskCounter.NUM_SHUFFLED_INPUTS).getValue()
+                        + counters.findCounter(TaskCounter.NUM_SKIPPED_INPUTS).getValue(),
+                inputCount);
     }
 
     /** The task has no accessor for its configuration before it is initialized. */

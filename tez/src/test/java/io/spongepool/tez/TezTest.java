@@ -59,6 +59,7 @@ class TezTest extends AbstractYarnTest {
             assertThat(result.getCounter("SPILLED_BYTES")).as(name).isGreaterThan(INPUT_BYTES);
             assertWritesOnlyOutputs(name, result);
         });
+        assertThat(yarn.findLogLines("expects to spill")).isNotEmpty();
         assertThat(results.get("legacy-sorter").digest()).isEqualTo(computeWordCountDigest());
     }
 
