@@ -135,6 +135,9 @@ final class ReadAhead {
                     : addWindow(segment, windows, offset, end, offset == slot.offset() || offset == previousEnd);
             consumeRange(window, Math.max(offset, range.offset()), Math.min(window.range.getEnd(), end));
         }
+        if (window != null ) {
+            continueWindow(windows, window);
+        }
         if (window == null || window.loadedEnd >= end) {
             start.run();
         } else {
@@ -216,6 +219,18 @@ final class ReadAhead {
         NavigableMap<Integer, Window> windows = windowsBySegment.remove(segment);
         if (windows != null) {
             windows.values().forEach(this::finishWindow);
+        }
+    }
+
+    /** Starts the next window once half of a long one is read, so that a merge does not stall at each window's end. */
+    private void continueWindow(NavigableMap<Integer, Window> windows, Window window) {
+        int offset = window.range.getEnd();
+        if (window.range.length() >= MIN_WINDOW_BYTES
+                && window.unreadBytes <= window.range.length() / 2
+                && unreadBytes < budgetBytes
+                && !windows.containsKey(offset)
+                && findEvictedOffset(window.segment, offset) == offset) {
+            addWindow(window.segment, windows, offset, offset + DiskStore.BLOCK_BYTES, true);
         }
     }
 

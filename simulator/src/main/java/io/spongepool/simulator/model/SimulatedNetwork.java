@@ -28,7 +28,7 @@ public final class SimulatedNetwork {
         this.queue = queue;
     }
 
-    void send(SimulatedNode sender, String address, PeerMessage message) {
+    public void send(SimulatedNode sender, String address, PeerMessage message) {
         sender.process.reachCrashPoint();
         SimulatedNode receiver = sender.getPeer(address);
         sender.traffic.recordMessage(address, message, sender.info.rack().equals(receiver.info.rack()));

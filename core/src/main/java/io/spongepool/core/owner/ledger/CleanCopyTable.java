@@ -143,7 +143,7 @@ public final class CleanCopyTable {
         Copy copy = group == null ? null : group.copies().get(chunk);
         return copy == null
                         || unansweredPuts.contains(copy)
-                        || holders.getOrCreate(copy.holder()).isSuspect(context.getNanos())
+                        || !holders.getOrCreate(copy.holder()).isAnswering()
                 ? null
                 : copy;
     }

@@ -60,6 +60,11 @@ public final class RemoteHolder {
         return health.isUnreachableFor(nanos, context.getRunningNanos());
     }
 
+    /** Returns whether the holder answers, even if slowly. */
+    public boolean isAnswering() {
+        return !health.isUnreachable() && !health.isSilent();
+    }
+
     /** Returns whether puts and reads should avoid this holder. */
     public boolean isSuspect(long nowNanos) {
         return health.isSuspect(nowNanos);

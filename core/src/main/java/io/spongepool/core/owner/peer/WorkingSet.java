@@ -264,7 +264,7 @@ public final class WorkingSet {
 
     private Offer getOffer(RemoteHolder holder) {
         int chunkBytes = context.settings.getChunkBytes();
-        if (holder.isUnreachable() || holder.getHealth().isSilent()) {
+        if (!holder.isAnswering()) {
             return Offer.NOTHING;
         }
         if (holder.getFreeMemoryBytes() >= chunkBytes && !holder.isDiskBusy()) {

@@ -12,8 +12,11 @@ public final class PlacementPlanner {
     /** The cost of a second of a disk that nobody waits for. */
     private static final double IDLE_DISK_PRICE = 0.1;
 
-    /** The same if other tasks or jobs wait. Above 0.5, a task would spare the disk and end later than on it alone. */
+    /** The same if other tasks or jobs wait. */
     private static final double BUSY_DISK_PRICE = 0.5;
+
+    /** Below this ratio to the local disks' rate, a merge cannot keep the link busy, because its buffers are too short. */
+    private static final double SLOW_LINK_RATIO = 2.0 / 3;
 
     /** What to do with the next chunks. */
     public enum Action {
@@ -116,13 +119,16 @@ public final class PlacementPlanner {
         return new Choice(Action.STRIPE, remote, cost);
     }
 
-    /** Prices a byte that any disk writes or reads by the time that the local disks take for it. */
+    /**
+     * Prices a byte that any disk writes or reads by the time that the local disks take for it. Without a much faster
+     * link, sparing a busy disk would make the task end later than on that disk alone.
+     */
     private static double getTransferCost(Snapshot snapshot, boolean contended) {
-        return (contended ? BUSY_DISK_PRICE : IDLE_DISK_PRICE)
-                / snapshot.local().bytesPerSecond();
+        long rate = snapshot.local().bytesPerSecond();
+        return (contended && isCleanCopyCheaper(snapshot.linkBytesPerSecond(), rate) ? BUSY_DISK_PRICE : IDLE_DISK_PRICE) / rate;
     }
 
-    private static double getWaitCost(Snapshot snapshot, Path path) {
+private static double getWaitCost(Snapshot snapshot, Path path) {
         return snapshot.backlogged() && path.availability() != Availability.OPEN ? 1.0 / path.bytesPerSecond() : 0;
     }
 
@@ -134,10 +140,12 @@ public final class PlacementPlanner {
 
     /** A merge reads all tiers at once. It is expected to get half of the time of the holders' disks. */
     private static double getMergeSeconds(Snapshot snapshot, TierBytes bytes) {
-        return Math.max(
+ double linkRate = (double) snapshot.linkBytesPerSecond();
+ double readRate = linkRate * Math.min(1, linkRate / snapshot.local().bytesPerSecond() / SLOW_LINK_RATIO);
+ return Math.max(
                 (double) bytes.localDisk() / snapshot.local().bytesPerSecond(),
                 Math.max(
-                        (double) (bytes.remoteMemory() + bytes.remoteDisk()) / snapshot.linkBytesPerSecond(),
+                        (double) (bytes.remoteMemory() + bytes.remoteDisk()) / readRate,
                         (double) bytes.remoteDisk() / snapshot.holderDiskBytesPerSecond() * 2));
     }
 }

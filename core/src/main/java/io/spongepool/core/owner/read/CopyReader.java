@@ -128,21 +128,29 @@ public final class CopyReader {
     }
 
     private void readCurrentCopy(StoredRange range, BooleanSupplier tryCancel, Callback<Payload> callback) {
+        CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(range.chunk());
+        if (cleanCopy == null) {
+            readCommittedCopy(range, tryCancel, callback);
+        } else {
+            new CleanCopyRead(range, cleanCopy, tryCancel, callback).start();
+        }
+    }
+
+    private void readCommittedCopy(StoredRange range, BooleanSupplier tryCancel, Callback<Payload> callback) {
         Chunk chunk = range.chunk();
         Location location = chunk.getLocation();
         // A move frees its source, so a read that was under way follows the chunk.
         Consumer<Failure> onFailure = failure -> {
             if (chunk.getLocation().equals(location)) {
                 callback.onFailure(failure);
-            } else {
-                readCurrentCopy(range, tryCancel, callback);
+            } else { readCommittedCopy(range, tryCancel, callback);
             }
         };
         Consumer<Failure> onDamage = failure -> {
             ledger.markDamaged(chunk, location);
             onFailure.accept(failure);
         };
-        CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(chunk);
+        
         if (location instanceof Location.LocalMemory slot) {
             context.environment
                     .localMemory()
@@ -152,8 +160,7 @@ public final class CopyReader {
                     .disk()
                     .readCached(
                             slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
-        } else if (cleanCopy != null) {
-            new CleanCopyRead(range, cleanCopy, tryCancel, callback).start();
+        
         } else if (location instanceof Location.LocalDisk slot) {
             readDiskCopy(range, slot, tryCancel, Callback.of(callback::onSuccess, onDamage));
         } else if (location instanceof Location.Remote remote) {
@@ -193,13 +200,14 @@ public final class CopyReader {
         });
     }
 
-    /** Reads a clean copy, and the disk instead if the copy is gone or its holder is slow. */
+    /** Reads a clean copy, and the disk too if the copy is gone or its holder is slow. The first answer counts. */
     private final class CleanCopyRead {
         private final StoredRange range;
         private final CleanCopyTable.Copy copy;
         private final BooleanSupplier tryCancel;
         private final Callback<Payload> callback;
         private boolean finished;
+private boolean readingDisk;
 
         CleanCopyRead(
                 StoredRange range, CleanCopyTable.Copy copy, BooleanSupplier tryCancel, Callback<Payload> callback) {
@@ -214,8 +222,13 @@ public final class CopyReader {
                     range,
                     new Location.Remote(copy.holder(), copy.sequence(), true),
                     () -> finished,
-                    Callback.of(this::onSuccess, failure -> readDisk()));
+                    Callback.of(this::onCopyRead, failure -> { cleanCopies.discardCopy(range.chunk()); readDisk(); }));
             holders.watchRequest(holders.getOrCreate(copy.holder()), () -> !finished, this::readDisk);
+        }
+
+        private void onCopyRead(Payload data) {
+            context.metrics.add(Metric.CLEAN_COPY_READ_BYTES_TOTAL, finished ? 0 : range.length());
+            onSuccess(data);
         }
 
         private void onSuccess(Payload data) {
@@ -224,7 +237,6 @@ public final class CopyReader {
                 return;
             }
             finished = true;
-            context.metrics.add(Metric.CLEAN_COPY_READ_BYTES_TOTAL, range.length());
             // Spills are read once, so the memory can serve another task.
             if (range.endsChunk()) {
                 cleanCopies.discardCopy(range.chunk());
@@ -233,10 +245,21 @@ public final class CopyReader {
         }
 
         private void readDisk() {
+            if (!finished && !readingDisk) {
+                readingDisk = true;
+                readCommittedCopy(range, this::tryCancelDiskRead, Callback.of(this::onSuccess, this::onDiskFailure));
+            }
+        }
+
+        private boolean tryCancelDiskRead() {
+            finished = finished || tryCancel.getAsBoolean();
+            return finished;
+        }
+
+        private void onDiskFailure(Failure failure) {
             if (!finished) {
                 finished = true;
-                cleanCopies.discardCopy(range.chunk());
-                readCurrentCopy(range, tryCancel, callback);
+                callback.onFailure(failure);
             }
         }
     }

@@ -26,8 +26,8 @@ class PlacementPlannerTest {
         many disks read faster than one     | OPEN disk 150          | OPEN disk 600             | 900 | 0    | -              | STRIPE
         a far faster disk goes first        | OPEN disk 5000         | OPEN memory 1000          | 0   | 0    | -              | LOCAL
         even if other jobs use it           | OPEN disk 5000 busy    | OPEN memory 1000          | 0   | 0    | backlog        | LOCAL
-        a slow link adds to that disk       | BACKED_UP disk 5000    | OPEN memory 1000          | 900 | 100  | backlog        | STRIPE
-        but not if it delays the merge      | BACKED_UP disk 5000    | OPEN memory 1000          | 900 | 200  | backlog        | WAIT
+        a slow link adds to that disk       | BACKED_UP disk 5000    | OPEN memory 1000          | 900 | 40   | backlog        | STRIPE
+        but not if it delays the merge      | BACKED_UP disk 5000    | OPEN memory 1000          | 900 | 100  | backlog        | WAIT
         or if the disk's chunks stay cached | BACKED_UP memory 2500  | OPEN memory 1000          | 0   | 0    | backlog        | WAIT
         strict order waits for memory       | OPEN disk 150          | BACKED_UP memory 100      | 0   | 1000 | backlog strict | WAIT
         the only path with space is used    | CLOSED disk 150        | OPEN disk 10              | 0   | 0    | -              | STRIPE

@@ -1,0 +1,31 @@
+package io.spongepool.core.holder;
+
+class WriterRankingTest {
+    private final WriterRanking ranking = new WriterRanking();
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "10, 0", "20, 10", "30, 20", "49, 30", "50, 40", "100, 40", "500, 40"})
+    void admitsFewerOwnersAsCongestionRises(int congestionPercent, long expectedMinPriority) {
+        List.of(30, 10, 40, 20).forEach(priority -> ranking.recordPut(priority, priority, 0));
+        ranking.update(0);
+
+        assertThat(ranking.getMinPriority(congestionPercent)).isEqualTo(expectedMinPriority);
+    }
+
+    @Test
+    void forgetsOwnerThatStopsWriting() {
+        ranking.recordPut(1, 40, 0);
+        ranking.recordPut(2, 10, Durations.SECOND);
+        ranking.update(2 * Durations.SECOND);
+
+        assertThat(ranking.getMinPriority(100)).isEqualTo(10);
+    }
+
+    @Test
+    void letsNoOwnerClaimThePriorityOfTheHolder() {
+        ranking.recordPut(1, Priority.HOLDER, 0);
+        ranking.update(0);
+
+        assertThat(ranking.getMinPriority(100)).isEqualTo(Priority.URGENT);
+    }
+}

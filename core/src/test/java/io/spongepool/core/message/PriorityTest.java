@@ -1,0 +1,30 @@
+package io.spongepool.core.message;
+
+class PriorityTest {
+    private static final long GIB = 1L << 30;
+
+    @Test
+    void ranksAnnouncedSizesAscendingAndOthersDescending() {
+        assertThat(List.of(
+                        Priority.LOWEST,
+                        Priority.ofSession(10 * GIB, 0, -1),
+                        // The announcement has turned out wrong.
+                        Priority.ofSession(40 * GIB, 10 * GIB, 0),
+                        Priority.ofSession(80 * GIB, 0, 0),
+                        Priority.ofSession(0, Long.MAX_VALUE, 0),
+                        Priority.ofSession(70 * GIB, 80 * GIB, 0),
+                        Priority.ofSession(GIB, 30 * GIB, -1),
+                        Priority.URGENT,
+                        Priority.HOLDER))
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void keepsOrderOfSessionsThatGrowTogether() {
+        for (long bytes = GIB; bytes < 100 * GIB; bytes += GIB / 3) {
+            assertThat(Priority.ofSession(bytes, 0, 5L << 60)).isGreaterThan(Priority.ofSession(bytes, 0, 4L << 60));
+        }
+        assertThat(Priority.ofSession(33 * GIB, 0, 7)).isEqualTo(Priority.ofSession(39 * GIB, 0, 7));
+    }
+}

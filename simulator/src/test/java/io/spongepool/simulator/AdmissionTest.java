@@ -1,0 +1,81 @@
+package io.spongepool.simulator;
+
+import static io.spongepool.core.common.Durations.MILLISECOND;
+import static io.spongepool.core.common.Durations.SECOND;
+import io.spongepool.core.message.PeerMessage.PutResult;
+import io.spongepool.core.message.PeerMessage.PutTarget;
+import io.spongepool.simulator.model.SimulatedNode.Hardware;
+
+/** Sends puts to one holder, whose disk writes 4 chunks a second and may have 16 unwritten. Sizes are in chunks. */
+class AdmissionTest {
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final long PRIORITY = 7;
+    private static final NodeParameters SETTINGS = new NodeParameters(List.of(), CHUNK_BYTES, 8, 64, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, 1L << 30);
+
+    private final EventQueue queue = new EventQueue(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(queue);
+    private final SimulatedNode owner = new SimulatedNode(queue, network, new NodeInfo("owner", "m0", "r0"), SETTINGS, new Hardware(0, 0, 1));
+    private final Map<Long, PeerMessage.PutReply> replies = new HashMap<>();
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        free memory                       | 99 | 99 | -        | 0  | MEMORY     | STORED_IN_MEMORY | false
+        a put to disk takes no memory     | 99 | 99 | -        | 0  | DISK       | STORED_ON_DISK   | false
+        full memory                       | 2  | 99 | -        | 2  | MEMORY     | FULL             | false
+        full memory leaves the disk       | 2  | 99 | -        | 2  | DISK       | STORED_ON_DISK   | false
+        memory needs disk space           | 99 | 2  | -        | 2  | MEMORY     | FULL             | false
+        a clean copy needs none           | 99 | 2  | -        | 2  | CLEAN_COPY | STORED_IN_MEMORY | false
+        but it needs memory               | 2  | 99 | -        | 2  | CLEAN_COPY | FULL             | false
+        a reclaim closes the memory       | 99 | 99 | reclaim  | 0  | MEMORY     | FULL             | false
+        and not the disk                  | 99 | 99 | reclaim  | 0  | DISK       | STORED_ON_DISK   | false
+        a drain closes both               | 99 | 99 | drain    | 0  | DISK       | FULL             | false
+        so does a full log                | 99 | 99 | full-log | 0  | DISK       | FULL             | false
+        a corrupt put is to be repeated   | 99 | 99 | corrupt  | 0  | MEMORY     | BUSY             | false
+        congestion ranks the owners       | 99 | 99 | -        | 14 | MEMORY     | STORED_IN_MEMORY | true
+        a short backlog delays the answer | 99 | 99 | -        | 18 | MEMORY     | STORED_IN_MEMORY | true
+        a backlog over a second is busy   | 99 | 99 | -        | 30 | MEMORY     | BUSY             | true
+        """)
+    void answersPut(String name, int poolSize, int diskSize, String condition, int earlierPutCount, PutTarget target, PutResult expectedResult, boolean expectsRanking) {
+        SimulatedNode holder = startHolder(poolSize, diskSize);
+        holder.log.full = condition.equals("full-log");
+        holder.execute(core -> {
+            if (condition.equals("reclaim")) {
+                core.getAdminService().setLendLimit(0);
+            } else if (condition.equals("drain")) {
+                core.getAdminService().drain();
+            }
+        });
+        for (int index = 0; index < earlierPutCount; index++) {
+            sendPut(index, PutTarget.MEMORY, false);
+        }
+        queue.runFor(150 * MILLISECOND);
+
+        sendPut(earlierPutCount, target, condition.equals("corrupt"));
+        queue.runFor(5 * SECOND);
+
+        PeerMessage.PutReply reply = requireNonNull(replies.get((long) earlierPutCount));
+        assertThat(reply.result()).isEqualTo(expectedResult);
+        assertThat(reply.load().minPriority()).isEqualTo(expectsRanking ? PRIORITY : Priority.LOWEST);
+    }
+
+    private SimulatedNode startHolder(long poolSize, long diskSize) {
+        SimulatedNode holder = new SimulatedNode(queue, network, new NodeInfo("holder", "m1", "r0"), SETTINGS,
+                new Hardware(poolSize * CHUNK_BYTES, 16L * CHUNK_BYTES, diskSize * CHUNK_BYTES, 4L * CHUNK_BYTES));
+        network.interceptor = (receiver, message, delivery) -> {
+            if (message instanceof PeerMessage.PutReply reply) {
+                replies.put(reply.requestId(), reply);
+            } else {
+                delivery.run();
+            }
+        };
+        owner.start();
+        holder.start();
+        queue.runFor(SECOND);
+        return holder;
+    }
+
+    private void sendPut(long sequence, PutTarget target, boolean corrupt) {
+        Content content = Content.ofSource(sequence, 0, CHUNK_BYTES);
+        network.send(owner, "holder", new PeerMessage.Put(sequence, 1, sequence, target, 45_000, content.computeChecksum() + (corrupt ? 1 : 0), 0, PRIORITY, owner.process.createPayload(content)));
+    }
+}

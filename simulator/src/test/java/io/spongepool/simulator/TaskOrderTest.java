@@ -1,0 +1,42 @@
+package io.spongepool.simulator;
+
+import static io.spongepool.core.common.Durations.SECOND;
+import io.spongepool.simulator.ScaleScenario.Task;
+
+/** Nine tasks of the peak on fifteen workers, whose disks seek. */
+class TaskOrderTest {
+    private static final String SLOWEST = "speedup of the slowest 1%";
+    private static final String MEAN = "speedup of the mean task";
+    private static final String LOWEST = "lowest speedup of a task";
+    private static final ScaleScenario PEAK = ScaleScenarios.create("peak", 15);
+
+    @Test
+    void readsAlmostNothingFromDiskWithAnnouncedSizes() {
+        Map<String, Double> figures = ScaleSimulation.run(PEAK.withHints(), 1);
+
+        assertThat(figures.get(SLOWEST)).isGreaterThan(3.2);
+        assertThat(figures.get(MEAN)).isGreaterThan(3.5);
+        assertThat(figures.get("disk reads per spilled byte")).isLessThan(0.1);
+    }
+
+    @Test
+    void endsNoTaskLaterThanOnItsOwnDiskWhenMemoryIsShort() {
+        assertThat(ScaleSimulation.run(ScaleScenarios.create("peak-4tb", 15).withHints(), 1).get(LOWEST)).isGreaterThan(1);
+    }
+
+    /** The first task in the order computes at a third of its disk's rate, so it leaves the holders to the others. */
+    @Test
+    void letsNoSlowTaskHoldUpOthers() {
+        ScaleScenario scenario = PEAK.withHints().withTasks(task -> task.workerIndex() > 0 ? task : new Task(0, 100_000_000, task.runBytes(), 0, 5_000_000, true));
+
+        assertThat(ScaleSimulation.run(scenario, 1).get(SLOWEST)).isGreaterThan(3.2);
+    }
+
+    /** On its own disk, this task would take over 4 s. */
+    @Test
+    void servesSmallTaskAtOnceAmongLargeOnes() {
+        ScaleScenario scenario = PEAK.withTasks(task -> task.workerIndex() > 0 ? task : new Task(0, 60_000_000, task.runBytes(), 8 * SECOND, 0, false));
+
+        assertThat(ScaleSimulation.run(scenario, 1).get("seconds of the fastest task")).isLessThan(2);
+    }
+}
