@@ -42,8 +42,10 @@ record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Merge
         ToDoubleFunction<MergeTask> speedup = task -> estimateLocalSeconds(task) / task.getSpillSeconds();
         figures.put("seconds of the slowest 1%", computeTailMean(MergeTask::getSpillSeconds, getSlowestCount()));
         figures.put("seconds of the mean task", computeTailMean(MergeTask::getSpillSeconds, tasks.size()));
-        figures.put("seconds of the fastest task", tasks.stream().mapToDouble(MergeTask::getSpillSeconds).min().orElseThrow());
-figures.put("speedup of the slowest task", computeSpeedup(1));
+        figures.put(
+                "seconds of the fastest task",
+                tasks.stream().mapToDouble(MergeTask::getSpillSeconds).min().orElseThrow());
+        figures.put("speedup of the slowest task", computeSpeedup(1));
         figures.put("speedup of the slowest 1%", computeSpeedup(getSlowestCount()));
         figures.put("speedup of the mean task", computeSpeedup(tasks.size()));
         figures.put(

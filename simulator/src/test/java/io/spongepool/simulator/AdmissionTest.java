@@ -2,19 +2,39 @@ package io.spongepool.simulator;
 
 import static io.spongepool.core.common.Durations.MILLISECOND;
 import static io.spongepool.core.common.Durations.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.PeerMessage.PutResult;
 import io.spongepool.core.message.PeerMessage.PutTarget;
+import io.spongepool.core.message.Priority;
+import io.spongepool.simulator.model.Content;
+import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.NodeParameters;
+import io.spongepool.simulator.model.SimulatedCodec;
+import io.spongepool.simulator.model.SimulatedNetwork;
+import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.SimulatedNode.Hardware;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sends puts to one holder, whose disk writes 4 chunks a second and may have 16 unwritten. Sizes are in chunks. */
 class AdmissionTest {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final long PRIORITY = 7;
-    private static final NodeParameters SETTINGS = new NodeParameters(List.of(), CHUNK_BYTES, 8, 64, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, 1L << 30);
+    private static final NodeParameters SETTINGS = new NodeParameters(
+            List.of(), CHUNK_BYTES, 8, 64, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, 1L << 30);
 
     private final EventQueue queue = new EventQueue(1);
     private final SimulatedNetwork network = new SimulatedNetwork(queue);
-    private final SimulatedNode owner = new SimulatedNode(queue, network, new NodeInfo("owner", "m0", "r0"), SETTINGS, new Hardware(0, 0, 1));
+    private final SimulatedNode owner =
+            new SimulatedNode(queue, network, new NodeInfo("owner", "m0", "r0"), SETTINGS, new Hardware(0, 0, 1));
     private final Map<Long, PeerMessage.PutReply> replies = new HashMap<>();
 
     @ParameterizedTest(name = "{0}")
@@ -35,7 +55,15 @@ class AdmissionTest {
         a short backlog delays the answer | 99 | 99 | -        | 18 | MEMORY     | STORED_IN_MEMORY | true
         a backlog over a second is busy   | 99 | 99 | -        | 30 | MEMORY     | BUSY             | true
         """)
-    void answersPut(String name, int poolSize, int diskSize, String condition, int earlierPutCount, PutTarget target, PutResult expectedResult, boolean expectsRanking) {
+    void answersPut(
+            String name,
+            int poolSize,
+            int diskSize,
+            String condition,
+            int earlierPutCount,
+            PutTarget target,
+            PutResult expectedResult,
+            boolean expectsRanking) {
         SimulatedNode holder = startHolder(poolSize, diskSize);
         holder.log.full = condition.equals("full-log");
         holder.execute(core -> {
@@ -59,7 +87,11 @@ class AdmissionTest {
     }
 
     private SimulatedNode startHolder(long poolSize, long diskSize) {
-        SimulatedNode holder = new SimulatedNode(queue, network, new NodeInfo("holder", "m1", "r0"), SETTINGS,
+        SimulatedNode holder = new SimulatedNode(
+                queue,
+                network,
+                new NodeInfo("holder", "m1", "r0"),
+                SETTINGS,
                 new Hardware(poolSize * CHUNK_BYTES, 16L * CHUNK_BYTES, diskSize * CHUNK_BYTES, 4L * CHUNK_BYTES));
         network.interceptor = (receiver, message, delivery) -> {
             if (message instanceof PeerMessage.PutReply reply) {
@@ -75,7 +107,19 @@ class AdmissionTest {
     }
 
     private void sendPut(long sequence, PutTarget target, boolean corrupt) {
-        Content content = Content.ofSource(sequence, 0, CHUNK_BYTES);
-        network.send(owner, "holder", new PeerMessage.Put(sequence, 1, sequence, target, 45_000, content.computeChecksum() + (corrupt ? 1 : 0), 0, PRIORITY, owner.process.createPayload(content)));
+        Content content = Content.ofSource(SimulatedCodec.KEYSTREAM_FLAG + sequence, 0, CHUNK_BYTES);
+        network.send(
+                owner,
+                "holder",
+                new PeerMessage.Put(
+                        sequence,
+                        1,
+                        sequence,
+                        target,
+                        45_000,
+                        content.computeChecksum() + (corrupt ? 1 : 0),
+                        0,
+                        PRIORITY,
+                        owner.process.createPayload(content)));
     }
 }

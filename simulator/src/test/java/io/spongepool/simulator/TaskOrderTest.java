@@ -1,7 +1,11 @@
 package io.spongepool.simulator;
 
 import static io.spongepool.core.common.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.spongepool.simulator.ScaleScenario.Task;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** Nine tasks of the peak on fifteen workers, whose disks seek. */
 class TaskOrderTest {
@@ -21,13 +25,17 @@ class TaskOrderTest {
 
     @Test
     void endsNoTaskLaterThanOnItsOwnDiskWhenMemoryIsShort() {
-        assertThat(ScaleSimulation.run(ScaleScenarios.create("peak-4tb", 15).withHints(), 1).get(LOWEST)).isGreaterThan(1);
+        assertThat(ScaleSimulation.run(ScaleScenarios.create("peak-4tb", 15).withHints(), 1)
+                        .get(LOWEST))
+                .isGreaterThan(1);
     }
 
     /** The first task in the order computes at a third of its disk's rate, so it leaves the holders to the others. */
     @Test
     void letsNoSlowTaskHoldUpOthers() {
-        ScaleScenario scenario = PEAK.withHints().withTasks(task -> task.workerIndex() > 0 ? task : new Task(0, 100_000_000, task.runBytes(), 0, 5_000_000, true));
+        ScaleScenario scenario = PEAK.withHints()
+                .withTasks(task ->
+                        task.workerIndex() > 0 ? task : new Task(0, 100_000_000, task.runBytes(), 0, 5_000_000, true));
 
         assertThat(ScaleSimulation.run(scenario, 1).get(SLOWEST)).isGreaterThan(3.2);
     }
@@ -35,8 +43,10 @@ class TaskOrderTest {
     /** On its own disk, this task would take over 4 s. */
     @Test
     void servesSmallTaskAtOnceAmongLargeOnes() {
-        ScaleScenario scenario = PEAK.withTasks(task -> task.workerIndex() > 0 ? task : new Task(0, 60_000_000, task.runBytes(), 8 * SECOND, 0, false));
+        ScaleScenario scenario = PEAK.withTasks(
+                task -> task.workerIndex() > 0 ? task : new Task(0, 60_000_000, task.runBytes(), 8 * SECOND, 0, false));
 
-        assertThat(ScaleSimulation.run(scenario, 1).get("seconds of the fastest task")).isLessThan(2);
+        assertThat(ScaleSimulation.run(scenario, 1).get("seconds of the fastest task"))
+                .isLessThan(2);
     }
 }

@@ -22,12 +22,11 @@ import org.apache.tez.runtime.api.LogicalInput;
 import org.apache.tez.runtime.api.ProcessorContext;
 import org.apache.tez.runtime.api.TaskFailureType;
 import org.apache.tez.runtime.api.impl.TezUmbilical;
-import org.apache.tez.runtime.library.input.OrderedGroupedKVInput;
-import org.apache.tez.runtime.library.input.UnorderedKVInput;
 import org.jspecify.annotations.Nullable;
 
 /** Called by the classes that {@link TezAgent} rewrites. */
 public final class TezHooks {
+    private static final String SHUFFLE_INPUT_PACKAGE = "org.apache.tez.runtime.library.input.";
     private static final Map<String, Attempt> RUNNING_ATTEMPTS = new ConcurrentHashMap<>();
 
     private TezHooks() {}
@@ -102,7 +101,8 @@ public final class TezHooks {
     private static long estimateShuffleBytes(LogicalIOProcessorRuntimeTask task) {
         long inputCount = 0;
         for (LogicalInput input : task.getInputs().values()) {
-            if (input instanceof OrderedGroupedKVInput || input instanceof UnorderedKVInput) {
+            if (input instanceof AbstractLogicalInput
+                    && input.getClass().getName().startsWith(SHUFFLE_INPUT_PACKAGE)) {
                 inputCount += ((AbstractLogicalInput) input).getNumPhysicalInputs();
             }
         }

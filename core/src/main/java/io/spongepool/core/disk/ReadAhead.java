@@ -135,7 +135,7 @@ final class ReadAhead {
                     : addWindow(segment, windows, offset, end, offset == slot.offset() || offset == previousEnd);
             consumeRange(window, Math.max(offset, range.offset()), Math.min(window.range.getEnd(), end));
         }
-        if (window != null ) {
+        if (window != null) {
             continueWindow(windows, window);
         }
         if (window == null || window.loadedEnd >= end) {

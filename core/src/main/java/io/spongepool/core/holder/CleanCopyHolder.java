@@ -144,8 +144,13 @@ final class CleanCopyHolder {
         }
         for (int count = 0; count < CHECKS_PER_TICK && !uncheckedCopies.isEmpty(); count++) {
             Copy copy = uncheckedCopies.remove();
-            if (copy.address != UNWRITTEN && copies.contains(copy) && !store.isResident(copy.address, copy.length)) {
+            if (copy.address == UNWRITTEN || !copies.contains(copy)) {
+                continue;
+            }
+            if (!store.isResident(copy.address, copy.length)) {
                 freeCopy(copy);
+            } else if (context.environment.disk().isContended()) {
+                store.activate(copy.address, copy.length);
             }
         }
     }

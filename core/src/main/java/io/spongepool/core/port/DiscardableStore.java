@@ -20,6 +20,9 @@ public interface DiscardableStore {
     /** Returns whether the kernel has taken none of the first {@code length} bytes of a slot. */
     boolean isResident(long address, int length);
 
+    /** Marks a slot as used, so that the kernel takes pages that other jobs have read once before it takes this slot. */
+    void activate(long address, int length);
+
     /** Frees a slot once its pending reads have ended. */
     void free(long address);
 }

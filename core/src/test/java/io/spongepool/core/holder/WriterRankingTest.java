@@ -1,5 +1,14 @@
 package io.spongepool.core.holder;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.common.Durations;
+import io.spongepool.core.message.Priority;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class WriterRankingTest {
     private final WriterRanking ranking = new WriterRanking();
 

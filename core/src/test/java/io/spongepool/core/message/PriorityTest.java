@@ -1,5 +1,10 @@
 package io.spongepool.core.message;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class PriorityTest {
     private static final long GIB = 1L << 30;
 

@@ -11,6 +11,8 @@ import java.util.Set;
 public final class SimulatedCleanCopies extends SlotStore implements DiscardableStore {
     private final Set<Slot> residentSlots = new HashSet<>();
 
+    private final Set<Slot> activeSlots = new HashSet<>();
+
     SimulatedCleanCopies(SimulatedNode node) {
         super(node);
     }
@@ -31,7 +33,7 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
         long address = allocateSlot(content, content.length());
         Slot slot = getSlot(address);
         residentSlots.add(slot);
-        node.disk.pageCache.addReclaimableBytes(slot.capacity, () -> dropSlot(slot));
+        node.disk.pageCache.addReclaimableBytes(slot.capacity, () -> reclaimSlot(slot));
         node.process.scheduleWork(() -> callback.onSuccess(address));
     }
 
@@ -55,6 +57,11 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
     }
 
     @Override
+    public void activate(long address, int length) {
+        activeSlots.add(getSlot(address));
+    }
+
+    @Override
     public void free(long address) {
         removeSlot(address);
     }
@@ -65,7 +72,16 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
         super.removeSlot(address);
     }
 
+    private void reclaimSlot(Slot slot) {
+        if (activeSlots.remove(slot)) {
+            node.disk.pageCache.addToActiveList(() -> reclaimSlot(slot));
+        } else {
+            dropSlot(slot);
+        }
+    }
+
     private void dropSlot(Slot slot) {
+        activeSlots.remove(slot);
         if (residentSlots.remove(slot)) {
             node.disk.pageCache.releaseBytes(slot.capacity);
         }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedCodec implements ChunkCodec {
     /** Keystreams sort after the sources of files. */
-    private static final long KEYSTREAM_FLAG = 1L << 62;
+    public static final long KEYSTREAM_FLAG = 1L << 62;
 
     /** The mean stored length over the plaintext length. Below 1, each block varies by half of that, or does not shrink. */
     public double compressedFraction = 1;

@@ -79,6 +79,10 @@ public final class SimulatedPageCache {
         }
     }
 
+    void addToActiveList(Runnable reclaim) {
+        activeList.add(reclaim);
+    }
+
     void releaseBytes(long bytes) {
         cachedBytes -= bytes;
     }

@@ -119,8 +119,7 @@ public final class HolderTable {
     public void onTick() {
         holders.values().removeIf(RemoteHolder::isUnused);
         for (RemoteHolder holder : holders.values()) {
-            if (!holder.isAnswering()
-                    && !holder.getLease().getCopies().isEmpty()) {
+            if (!holder.isAnswering() && !holder.getLease().getCopies().isEmpty()) {
                 probeHolder(holder, UNREACHABLE_PROBE_INTERVAL_NANOS);
             }
         }

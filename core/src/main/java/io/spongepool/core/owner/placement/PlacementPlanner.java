@@ -125,10 +125,13 @@ public final class PlacementPlanner {
      */
     private static double getTransferCost(Snapshot snapshot, boolean contended) {
         long rate = snapshot.local().bytesPerSecond();
-        return (contended && isCleanCopyCheaper(snapshot.linkBytesPerSecond(), rate) ? BUSY_DISK_PRICE : IDLE_DISK_PRICE) / rate;
+        return (contended && isCleanCopyCheaper(snapshot.linkBytesPerSecond(), rate)
+                        ? BUSY_DISK_PRICE
+                        : IDLE_DISK_PRICE)
+                / rate;
     }
 
-private static double getWaitCost(Snapshot snapshot, Path path) {
+    private static double getWaitCost(Snapshot snapshot, Path path) {
         return snapshot.backlogged() && path.availability() != Availability.OPEN ? 1.0 / path.bytesPerSecond() : 0;
     }
 
@@ -140,9 +143,9 @@ private static double getWaitCost(Snapshot snapshot, Path path) {
 
     /** A merge reads all tiers at once. It is expected to get half of the time of the holders' disks. */
     private static double getMergeSeconds(Snapshot snapshot, TierBytes bytes) {
- double linkRate = (double) snapshot.linkBytesPerSecond();
- double readRate = linkRate * Math.min(1, linkRate / snapshot.local().bytesPerSecond() / SLOW_LINK_RATIO);
- return Math.max(
+        double linkRate = (double) snapshot.linkBytesPerSecond();
+        double readRate = linkRate * Math.min(1, linkRate / snapshot.local().bytesPerSecond() / SLOW_LINK_RATIO);
+        return Math.max(
                 (double) bytes.localDisk() / snapshot.local().bytesPerSecond(),
                 Math.max(
                         (double) (bytes.remoteMemory() + bytes.remoteDisk()) / readRate,

@@ -143,14 +143,15 @@ public final class CopyReader {
         Consumer<Failure> onFailure = failure -> {
             if (chunk.getLocation().equals(location)) {
                 callback.onFailure(failure);
-            } else { readCommittedCopy(range, tryCancel, callback);
+            } else {
+                readCommittedCopy(range, tryCancel, callback);
             }
         };
         Consumer<Failure> onDamage = failure -> {
             ledger.markDamaged(chunk, location);
             onFailure.accept(failure);
         };
-        
+
         if (location instanceof Location.LocalMemory slot) {
             context.environment
                     .localMemory()
@@ -160,7 +161,7 @@ public final class CopyReader {
                     .disk()
                     .readCached(
                             slot.address(), range.offset(), range.length(), Callback.of(callback::onSuccess, onDamage));
-        
+
         } else if (location instanceof Location.LocalDisk slot) {
             readDiskCopy(range, slot, tryCancel, Callback.of(callback::onSuccess, onDamage));
         } else if (location instanceof Location.Remote remote) {
@@ -207,7 +208,7 @@ public final class CopyReader {
         private final BooleanSupplier tryCancel;
         private final Callback<Payload> callback;
         private boolean finished;
-private boolean readingDisk;
+        private boolean readingDisk;
 
         CleanCopyRead(
                 StoredRange range, CleanCopyTable.Copy copy, BooleanSupplier tryCancel, Callback<Payload> callback) {
@@ -222,7 +223,10 @@ private boolean readingDisk;
                     range,
                     new Location.Remote(copy.holder(), copy.sequence(), true),
                     () -> finished,
-                    Callback.of(this::onCopyRead, failure -> { cleanCopies.discardCopy(range.chunk()); readDisk(); }));
+                    Callback.of(this::onCopyRead, failure -> {
+                        cleanCopies.discardCopy(range.chunk());
+                        readDisk();
+                    }));
             holders.watchRequest(holders.getOrCreate(copy.holder()), () -> !finished, this::readDisk);
         }
 

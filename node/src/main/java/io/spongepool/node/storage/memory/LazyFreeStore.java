@@ -108,6 +108,12 @@ public final class LazyFreeStore implements DiscardableStore {
         return arenas.get((int) (address / ARENA_BYTES)).isResident((int) (address % ARENA_BYTES), length);
     }
 
+    /** Reading a page sets its accessed bit and leaves it discardable. */
+    @Override
+    public void activate(long address, int length) {
+        workers.execute(() -> hasNoZeroBlock(getSlot(address), 0, length));
+    }
+
     @Override
     public void free(long address) {
         workers.execute(() -> pins.freeSlot(address, slotBytes));
