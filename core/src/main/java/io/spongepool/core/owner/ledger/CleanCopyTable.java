@@ -26,7 +26,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +36,12 @@ public final class CleanCopyTable {
     /** Beyond this many unanswered puts the link is the limit, and a copy would gain nothing. */
     private static final int MAX_PUT_COUNT = 32;
 
-    private static final int NEIGHBOR_COUNT = 3;
-
     /** Where a chunk's clean copy is, and the tier that it saves a read. */
     public record Copy(NodeInfo holder, long sequence, Tier replacedTier) {}
 
-    /** The copies of one file, which holders know as a group. {@code sentIndexes} has lost ones too. */
-    private record Group(long id, Map<Chunk, Copy> copies, BitSet sentIndexes, Set<NodeInfo> holders) {}
+    /** The copies of one file, which holders know as a group. The bits are by chunk index. */
+    private record Group(
+            long id, Map<Chunk, Copy> copies, BitSet sentIndexes, BitSet lostIndexes, Set<NodeInfo> holders) {}
 
     private static final class HolderGroups {
         final Set<Long> groupIds = new LinkedHashSet<>();
@@ -94,7 +92,8 @@ public final class CleanCopyTable {
         Copy copy = new Copy(holder.getNode(), identity.allocateSequence(), replacedTier);
         Group group = groups.computeIfAbsent(
                 chunk.getFile(),
-                unused -> new Group(copy.sequence(), new HashMap<>(), new BitSet(), new LinkedHashSet<>()));
+                unused ->
+                        new Group(copy.sequence(), new HashMap<>(), new BitSet(), new BitSet(), new LinkedHashSet<>()));
         group.copies().put(chunk, copy);
         group.sentIndexes().set(chunk.getIndex());
         group.holders().add(copy.holder());
@@ -123,7 +122,7 @@ public final class CleanCopyTable {
                     unansweredPuts.remove(copy);
                     if (!(reply instanceof PeerMessage.PutReply result
                             && result.result() == PeerMessage.PutResult.STORED_IN_MEMORY)) {
-                        discardCopy(chunk);
+                        recordLoss(chunk);
                     } else if (!hasCopy(chunk)) {
                         deletes.deleteCopy(holder, copy.sequence());
                     }
@@ -148,19 +147,27 @@ public final class CleanCopyTable {
                 : copy;
     }
 
-    /** Returns whether the chunks that follow {@code chunk} on its disk have copies, so that reading ahead is waste. */
-    public boolean precedesCopies(Chunk chunk) {
+    /** Returns whether the neighbors of {@code chunk} on its disk probably have copies, so that reading ahead is waste. */
+    public boolean isAmongCopies(Chunk chunk) {
         Group group = groups.get(chunk.getFile());
-        return group != null
-                && !chunk.isParity()
-                && group.sentIndexes().get(chunk.getIndex())
-                && IntStream.iterate(
-                                group.sentIndexes().nextSetBit(chunk.getIndex() + 1),
-                                index -> index >= 0,
-                                index -> group.sentIndexes().nextSetBit(index + 1))
-                        .limit(NEIGHBOR_COUNT)
-                        .anyMatch(index -> group.copies()
-                                .containsKey(chunk.getFile().getChunks().get(index)));
+        if (group == null || chunk.isParity() || !group.sentIndexes().get(chunk.getIndex())) {
+            return false;
+        }
+        // The kernel takes the oldest copies first, so two losses in a row predict more.
+        int previous = group.sentIndexes().previousSetBit(chunk.getIndex() - 1);
+        int secondPrevious = previous < 0 ? -1 : group.sentIndexes().previousSetBit(previous - 1);
+        return secondPrevious < 0
+                || !group.lostIndexes().get(previous)
+                || !group.lostIndexes().get(secondPrevious);
+    }
+
+    /** Forgets a copy that its holder has refused or lost. */
+    public void recordLoss(Chunk chunk) {
+        Group group = groups.get(chunk.getFile());
+        if (group != null && group.copies().containsKey(chunk)) {
+            group.lostIndexes().set(chunk.getIndex());
+            discardCopy(chunk);
+        }
     }
 
     /** Frees the copy of {@code chunk}, if it has one. */

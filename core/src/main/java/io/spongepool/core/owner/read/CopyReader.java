@@ -193,7 +193,7 @@ public final class CopyReader {
             if (!range.chunk().getLocation().equals(slot)) {
                 // The slot was freed during the wait, and may hold another chunk by now.
                 context.schedule(0, () -> completion.onFailure(CANCELED));
-            } else if (cleanCopies.precedesCopies(range.chunk())) {
+            } else if (cleanCopies.isAmongCopies(range.chunk())) {
                 context.environment.disk().readCached(slot.address(), range.offset(), range.length(), completion);
             } else {
                 context.environment.disk().read(slot.address(), range.offset(), range.length(), completion);
@@ -224,7 +224,7 @@ public final class CopyReader {
                     new Location.Remote(copy.holder(), copy.sequence(), true),
                     () -> finished,
                     Callback.of(this::onCopyRead, failure -> {
-                        cleanCopies.discardCopy(range.chunk());
+                        cleanCopies.recordLoss(range.chunk());
                         readDisk();
                     }));
             holders.watchRequest(holders.getOrCreate(copy.holder()), () -> !finished, this::readDisk);

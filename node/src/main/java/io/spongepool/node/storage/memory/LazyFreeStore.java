@@ -39,6 +39,10 @@ public final class LazyFreeStore implements DiscardableStore {
     private final Deque<Long> freeAddresses = new ConcurrentLinkedDeque<>();
     private long endAddress;
 
+    /** Keeps the compiler from removing the reads of {@link #activate}. */
+    @SuppressWarnings("UnusedVariable")
+    private volatile boolean lastActivationIntact;
+
     /** Slots have room for {@code chunkBytes}, a power of two. Only the pages that are written take memory. */
     public LazyFreeStore(int chunkBytes, ByteBufAllocator allocator, Executor workers, Executor core)
             throws IOException {
@@ -111,7 +115,7 @@ public final class LazyFreeStore implements DiscardableStore {
     /** Reading a page sets its accessed bit and leaves it discardable. */
     @Override
     public void activate(long address, int length) {
-        workers.execute(() -> hasNoZeroBlock(getSlot(address), 0, length));
+        workers.execute(() -> lastActivationIntact = hasNoZeroBlock(getSlot(address), 0, length));
     }
 
     @Override
