@@ -46,6 +46,7 @@ public final class CleanCopyTable {
     private static final class HolderGroups {
         final Set<Long> groupIds = new LinkedHashSet<>();
         long renewalNanos;
+        long lastChangeNanos;
     }
 
     private final NodeContext context;
@@ -191,6 +192,7 @@ public final class CleanCopyTable {
             HolderGroups retained = requireNonNull(groupsByHolder.get(holder));
             retained.groupIds.remove(group.id());
             retained.renewalNanos = 0;
+            retained.lastChangeNanos = context.getNanos();
         }
     }
 
@@ -208,7 +210,10 @@ public final class CleanCopyTable {
                                 LeaseRenewer.getLeaseMillis(context.settings),
                                 List.copyOf(retained.groupIds)));
             }
-            return retained.groupIds.isEmpty();
+            // The message has no answer, so the last one is repeated until the lease would have ended.
+            return retained.groupIds.isEmpty()
+                    && nowNanos - retained.lastChangeNanos
+                            > context.settings.getLeaseDuration().toNanos();
         });
     }
 
