@@ -1,6 +1,7 @@
 package io.spongepool.core.owner;
 
 import io.spongepool.core.api.GrantService;
+import io.spongepool.core.api.Payload;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
@@ -27,6 +28,7 @@ import io.spongepool.core.owner.read.RangeDecoder;
 import io.spongepool.core.owner.read.RangeFetcher;
 import io.spongepool.core.owner.read.ReadCache;
 import io.spongepool.core.owner.read.Rebuilder;
+import io.spongepool.core.owner.read.StoredRange;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Session;
@@ -37,6 +39,7 @@ import io.spongepool.core.owner.staging.StagingFlusher;
 import io.spongepool.core.owner.transfer.Mover;
 import io.spongepool.core.owner.transfer.Relocator;
 import io.spongepool.core.owner.transfer.Repairer;
+import io.spongepool.core.owner.transfer.Restager;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.SessionStatus;
@@ -110,9 +113,11 @@ public final class Owner {
         CopyReader copyReader = new CopyReader(context, holders, identity, ledger, cleanCopies);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader);
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);
-        relocator = new Relocator(context, ledger, selector, sweep, fetcher, mover, progress);
+        RangeDecoder decoder = new RangeDecoder(context, identity, fetcher, this::onRangeRead);
+        Restager restager = new Restager(context, ledger, decoder, flusher::onStaged);
+        relocator = new Relocator(context, ledger, selector, sweep, fetcher, mover, restager, progress);
         repairer = new Repairer(context, holders, ledger, rebuilder, relocator);
-        reader = new FileReader(context, cache, new RangeDecoder(context, identity, fetcher, repairer::onRangeRead));
+        reader = new FileReader(context, cache, decoder);
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);
         capacity.getWriteQueue().setProgressListener(() -> {
@@ -251,6 +256,10 @@ public final class Owner {
                                 context.environment.disk().getWriteBytesPerSecond())) {
             capacity.recordDiskSaturation();
         }
+    }
+
+    private void onRangeRead(StoredRange range, Payload data) {
+        repairer.onRangeRead(range, data);
     }
 
     private void onWriteBackFailure(Set<Long> addresses) {

@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import io.spongepool.client.AdminClient;
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
 import io.spongepool.node.cluster.os.MemoryCgroup;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +104,23 @@ class MemoryPressureTest extends FaultTestBase {
         waitForGrowth();
     }
 
+    /** The process needs even the node's own memory. It becomes the larger one, so only oom_score_adj spares it. */
+    @Test
+    void kernelKillsNodeAndNotGrowingProcess() throws Exception {
+        fillLenders(LENDER);
+        LocalNode lender = cluster.getNode(LENDER);
+        cluster.beginFault(Operation.CRASH, LENDER);
+        lender.pause();
+        List<String> command = new ArrayList<>(cgroups.get(LENDER).getCommandPrefix());
+        command.addAll(List.of("dd", "if=/dev/zero", "of=/dev/null", "count=1", "bs=" + (CGROUP_BYTES - 64 * MIB)));
+
+        Commands.runProcess(new ProcessBuilder(command));
+
+        assertThat(cgroups.get(LENDER).hasOomKill()).isTrue();
+        RecordedCluster.waitUntil("the node has ended", Duration.ofMinutes(1), () -> !lender.isRunning());
+        waitForProgress();
+    }
+
     @Tag("long")
     @Test
     void returnsMemoryForStartingContainer() throws Exception {
@@ -122,7 +142,7 @@ class MemoryPressureTest extends FaultTestBase {
             MemoryCgroup cgroup =
                     registerResource(MemoryCgroup.tryCreate().orElseGet(() -> abort("Needs root and cgroup v1")));
             cgroup.setLimit(CGROUP_BYTES);
-            TestDisk disk = registerResource(new TestDisk(directory.resolve("mount-" + nodeIndex), "3G"));
+            TestDisk disk = registerResource(new TestDisk(directory.resolve("mount-" + nodeIndex), "ext4", "3G"));
             disk.setWriteRate(DISK_BYTES_PER_SECOND);
             builder.commandPrefix(nodeIndex, cgroup.getCommandPrefix())
                     .setting(nodeIndex, "memory.size", "auto")

@@ -6,18 +6,24 @@ import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
 import io.spongepool.protocol.Tier;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageFaultTest extends FaultTestBase {
+    private String fileSystemType = "ext4";
+
     /** Remote chunks are rebuilt from parity. The owner's own chunks have none, so their reads must fail. */
     @Tag("long")
     @ParameterizedTest
@@ -26,6 +32,24 @@ class StorageFaultTest extends FaultTestBase {
         errorsExpected = tier == Tier.LOCAL_MEMORY || tier == Tier.LOCAL_DISK;
         corruptTier(tier);
         waitForCorruptionDetection();
+    }
+
+    /** Staged bytes are the only copy, also once the node has computed their parity. */
+    @Tag("long")
+    @Test
+    void neverReturnsCorruptStagedBytes() throws Exception {
+        errorsExpected = true;
+        startLoadedCluster(createBuilder());
+        LocalNode node = cluster.getNode(OWNER);
+        cluster.beginFault(Operation.STORAGE_FAULT, OWNER);
+        // Staging may be empty at any one moment.
+        for (int round = 0; round < 120 && !hasRecordedDataError(); round++) {
+            node.pause();
+            recordMeasurement("flipped_bit_count", PayloadCorruptor.corruptFiles(node.getMemoryDirectory()));
+            node.resume();
+            Thread.sleep(500);
+        }
+        assertThat(hasRecordedDataError()).isTrue();
     }
 
     @Test
@@ -75,8 +99,9 @@ class StorageFaultTest extends FaultTestBase {
 
     @Tag("long")
     @ParameterizedTest
-    @ValueSource(ints = {OWNER, LENDER})
-    void continuesWritesAndReclaimWhileDirectoryHangs(int nodeIndex) throws Exception {
+    @CsvSource({OWNER + ", ext4", LENDER + ", ext4", OWNER + ", btrfs", LENDER + ", xfs"})
+    void continuesWritesAndReclaimWhileDirectoryHangs(int nodeIndex, String type) throws Exception {
+        fileSystemType = type;
         TestDisk disk = startWithSecondDirectory(nodeIndex);
         waitForMetric(LENDER, "LENT_BYTES", 8 * MIB);
         disk.blockWrites();
@@ -119,6 +144,17 @@ class StorageFaultTest extends FaultTestBase {
         killSecondMachineAfterRepair();
     }
 
+    private boolean hasRecordedDataError() throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("history"))) {
+            for (Path file : files.toList()) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains("DataUnavailableException")) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     private TestDisk failSecondDirectory(int nodeIndex) throws Exception {
         TestDisk disk = startWithSecondDirectory(nodeIndex);
         cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
@@ -136,7 +172,7 @@ class StorageFaultTest extends FaultTestBase {
     }
 
     private TestDisk startWithSecondDirectory(int nodeIndex) throws Exception {
-        TestDisk disk = registerResource(new TestDisk(directory.resolve("mount")));
+        TestDisk disk = registerResource(new TestDisk(directory.resolve("mount"), fileSystemType, "1G"));
         startCluster(createBuilder()
                 .setting("disk.reserve", "0")
                 .setting(nodeIndex, "disk.size", "2g")
@@ -167,8 +203,8 @@ class StorageFaultTest extends FaultTestBase {
         boolean inMemory = tier == Tier.LOCAL_MEMORY || tier == Tier.REMOTE_MEMORY;
         ClusterBuilder builder = createBuilder().setting(nodeIndex, "memory.size", inMemory ? "1g" : "0");
         if (tier == Tier.LOCAL_DISK) {
-            // Otherwise the planner may prefer remote disks, and leave the owner's disk to the other owner.
-            builder.setting(OWNER, "placement.strict-tier-order", "true").setting(OWNER, "disk.max-lend-percent", "0");
+            // The planner then uses the owner's disk beside the lenders, and the other owner cannot fill it.
+            builder.setting(OWNER, "disk.max-lend-percent", "0");
         }
         startCluster(builder);
         startLoads("--data=256m");

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** An ext4 file system on a loop device, which can be made to return real ENOSPC and EIO errors, or to hang. */
+/** A file system on a loop device, which can be made to return real ENOSPC and EIO errors, or to hang. */
 final class TestDisk implements AutoCloseable {
     /** A rule in the root cgroup also covers the kernel's write-back threads. */
     private static final Path THROTTLE_FILE = Path.of("/sys/fs/cgroup/blkio/blkio.throttle.write_bps_device");
@@ -20,16 +20,22 @@ final class TestDisk implements AutoCloseable {
     private boolean throttled;
 
     TestDisk(Path mountPoint) throws IOException {
-        this(mountPoint, "1G");
+        this(mountPoint, "ext4", "1G");
     }
 
-    /** {@code size} has the syntax of mkfs. */
-    TestDisk(Path mountPoint, String size) throws IOException {
-        Prerequisites.assumeScriptSucceeds("mkfs.ext4 -V; unshare --mount losetup --find");
+    /** {@code size} has the syntax of truncate. */
+    TestDisk(Path mountPoint, String type, String size) throws IOException {
+        Prerequisites.assumeScriptSucceeds("mkfs." + type + " -V; unshare --mount losetup --find");
         this.mountPoint = Files.createDirectories(mountPoint);
         imageFile = Path.of(mountPoint + ".img");
-        Commands.runCommand("mkfs.ext4", "-q", "-m0", "-b4096", "-E", "lazy_journal_init=1", imageFile, size);
-        Commands.runCommand("mount", "-o", "loop,noinit_itable", imageFile, mountPoint);
+        Commands.runCommand("truncate", "-s", size, imageFile);
+        if (type.equals("ext4")) {
+            Commands.runCommand("mkfs.ext4", "-q", "-m0", "-b4096", "-E", "lazy_journal_init=1", imageFile);
+            Commands.runCommand("mount", "-o", "loop,noinit_itable", imageFile, mountPoint);
+        } else {
+            Commands.runCommand("mkfs." + type, "-q", imageFile);
+            Commands.runCommand("mount", "-o", "loop", imageFile, mountPoint);
+        }
         device = Commands.runCommand("findmnt", "-no", "SOURCE", mountPoint).strip();
     }
 

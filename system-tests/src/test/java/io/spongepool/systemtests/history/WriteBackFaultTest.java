@@ -6,14 +6,19 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks fail or hang while acknowledged chunks are dirty pages. */
 @Tag("long")
 class WriteBackFaultTest extends FaultTestBase {
     private final List<TestDisk> disks = new ArrayList<>();
+    private String fileSystemType = "ext4";
 
-    @Test
-    void repairsDirtyChunksOfFailedHolderDisk() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"ext4", "xfs", "btrfs"})
+    void repairsDirtyChunksOfFailedHolderDisk(String type) throws Exception {
+        fileSystemType = type;
         startWithDirtyChunks(LENDER);
         disks.get(0).failDevice();
         waitForIncrease(OWNER, "REPAIRED_CHUNKS_TOTAL", 1);
@@ -22,13 +27,13 @@ class WriteBackFaultTest extends FaultTestBase {
         killSecondMachineAfterRepair();
     }
 
-    /** The only copy of an owner's chunk is in the page cache, and has no other disk to move to. */
+    /** The only copy of an owner's chunk is in the page cache, from which it must move. */
     @Test
-    void keepsDirtyChunksWhileOwnerDiskHangs() throws Exception {
+    void movesDirtyChunksOffHungOwnerDisk() throws Exception {
         startWithDirtyChunks(OWNER);
         disks.get(0).setWriteRate(1024);
         try {
-            waitForMetric(OWNER, "FAILED_DISK_DIRECTORIES", 1);
+            waitForMetric(OWNER, "MOVED_BYTES_TOTAL", 8 * MIB);
             waitForProgress();
         } finally {
             disks.get(0).setWriteRate(0);
@@ -75,7 +80,7 @@ class WriteBackFaultTest extends FaultTestBase {
     }
 
     private String createDisk(int nodeIndex) throws IOException {
-        TestDisk disk = registerResource(new TestDisk(directory.resolve("mount-" + nodeIndex)));
+        TestDisk disk = registerResource(new TestDisk(directory.resolve("mount-" + nodeIndex), fileSystemType, "1G"));
         disks.add(disk);
         return disk.getDirectory().toString();
     }

@@ -10,6 +10,8 @@ import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.status.Metric;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** Obtains a range of a chunk's plaintext: from staging, or by fetching and decoding the blocks that contain it. */
@@ -18,6 +20,7 @@ public final class RangeDecoder {
     private final OwnerIdentity identity;
     private final RangeFetcher fetcher;
     private final BiConsumer<StoredRange, Payload> fetchListener;
+    private final Map<Chunk, Integer> pendingReadCounts = new HashMap<>();
 
     /** {@code fetchListener} borrows the stored bytes of each unverified fetch. */
     public RangeDecoder(
@@ -31,12 +34,22 @@ public final class RangeDecoder {
         this.fetchListener = fetchListener;
     }
 
+    public void readChunk(Chunk chunk, Callback<Payload> callback) {
+        readRange(new ChunkRange(chunk, 0, chunk.getLength()), callback);
+    }
+
+    /** Returns whether the stored bytes of {@code chunk}, which has no stripe, are being fetched or decoded. */
+    public boolean hasPendingReads(Chunk chunk) {
+        return pendingReadCounts.containsKey(chunk);
+    }
+
     /** Reads {@code range}. The callback runs in a later task. */
-    void readRange(ChunkRange range, Callback<Payload> callback) {
+    void readRange(ChunkRange range, Callback<Payload> caller) {
         if (isPlaintextOnTmpfs(range.chunk()) && range.chunk().getLocation() instanceof Location.MemorySlot slot) {
-            context.environment.localMemory().read(slot.address(), range.offset(), range.length(), callback);
+            context.environment.localMemory().read(slot.address(), range.offset(), range.length(), caller);
             return;
         }
+        Callback<Payload> callback = trackRead(range.chunk(), caller);
         StoredRange blocks = StoredRange.ofEnclosingBlocks(range);
         fetcher.fetchRange(
                 blocks,
@@ -53,8 +66,9 @@ public final class RangeDecoder {
     }
 
     /** Repeats a read whose bytes were corrupt. The whole chunk's checksum finds the copy that needs a rebuild. */
-    void readVerifiedRange(ChunkRange range, Callback<Payload> callback) {
+    void readVerifiedRange(ChunkRange range, Callback<Payload> caller) {
         Chunk chunk = range.chunk();
+        Callback<Payload> callback = trackRead(chunk, caller);
         if (chunk.getFile().isDeleted()) {
             callback.onFailure(chunk.getFile().createDeletedFailure());
             return;
@@ -87,6 +101,23 @@ public final class RangeDecoder {
     private static boolean isPlaintextOnTmpfs(Chunk chunk) {
         return chunk.getLocation() instanceof Location.Staged
                 || (chunk.getLocation() instanceof Location.LocalMemory && chunk.getStripe() == null);
+    }
+
+    private Callback<Payload> trackRead(Chunk chunk, Callback<Payload> callback) {
+        if (chunk.getStripe() != null) {
+            return callback;
+        }
+        pendingReadCounts.merge(chunk, 1, Integer::sum);
+        Runnable finish = () -> pendingReadCounts.computeIfPresent(chunk, (key, count) -> count > 1 ? count - 1 : null);
+        return Callback.of(
+                data -> {
+                    finish.run();
+                    callback.onSuccess(data);
+                },
+                failure -> {
+                    finish.run();
+                    callback.onFailure(failure);
+                });
     }
 
     private void decodeBlocks(ChunkRange range, Payload blocks, Callback<Payload> callback) {

@@ -170,6 +170,11 @@ public final class Chunk {
             if (length == 0 || location instanceof Location.Staged) {
                 session.setWrittenBytes(
                         session.getWrittenBytes().plus(location.tier(), -length).plus(newLocation.tier(), newLength));
+            } else if (newLocation instanceof Location.Staged) {
+                // Its next placement takes the bytes from local memory, under which they may be counted already.
+                long bytes = Math.min(length, session.getWrittenBytes().localDisk());
+                session.setWrittenBytes(
+                        session.getWrittenBytes().plus(Tier.LOCAL_DISK, -bytes).plus(Tier.LOCAL_MEMORY, bytes));
             }
         }
         length = newLength;

@@ -31,6 +31,7 @@ public final class Relocator {
     private final CapacitySweep sweep;
     private final RangeFetcher fetcher;
     private final Mover mover;
+    private final Restager restager;
     private final Trigger progress;
 
     private final Set<Chunk> requestedEvictions = new LinkedHashSet<>();
@@ -45,6 +46,7 @@ public final class Relocator {
             CapacitySweep sweep,
             RangeFetcher fetcher,
             Mover mover,
+            Restager restager,
             Trigger progress) {
         this.context = context;
 
@@ -53,6 +55,7 @@ public final class Relocator {
         this.sweep = sweep;
         this.fetcher = fetcher;
         this.mover = mover;
+        this.restager = restager;
         this.progress = progress;
     }
 
@@ -72,11 +75,13 @@ public final class Relocator {
     }
 
     public void startEvictions() {
+        restager.startWrites();
         startRequestedEvictions();
         for (Chunk chunk : ledger.getMisplacedChunks()) {
             if (localEvictionBytes.get() >= getBufferLimitBytes()
                     || (!movingChunks.contains(chunk)
-                            && !relocateChunk(chunk, Move.Purpose.EVICTION, localEvictionBytes))) {
+                            && !relocateChunk(chunk, Move.Purpose.EVICTION, localEvictionBytes)
+                            && !tryRestageChunk(chunk))) {
                 break;
             }
         }
@@ -102,20 +107,37 @@ public final class Relocator {
             }
             return false;
         }
+        Callback<Move> completion = trackMove(chunk, purpose, buffers);
+        source.accept(Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
+        return true;
+    }
+
+    private boolean tryRestageChunk(Chunk chunk) {
+        boolean possible = Restager.canRestage(chunk);
+        if (possible) {
+            restager.restageChunk(chunk, trackMove(chunk, Move.Purpose.EVICTION, localEvictionBytes));
+        }
+        return possible;
+    }
+
+    /** Counts {@code chunk} as moving, and returns the callback that ends that. */
+    private <T> Callback<T> trackMove(Chunk chunk, Move.Purpose purpose, ByteCounter buffers) {
+        int slotBytes = chunk.getSlotBytes();
+        int storedLength = chunk.getStoredLength();
         movingChunks.add(chunk);
-        buffers.add(chunk.getSlotBytes());
+        buffers.add(slotBytes);
         Runnable finish = () -> {
             movingChunks.remove(chunk);
-            buffers.subtract(chunk.getSlotBytes());
+            buffers.subtract(slotBytes);
             progress.request();
         };
-        Callback<Move> completion = Callback.of(
-                move -> {
+        return Callback.of(
+                result -> {
                     requestedEvictions.remove(chunk);
                     if (purpose == Move.Purpose.REPAIR) {
                         context.metrics.increment(Metric.REPAIRED_CHUNKS_TOTAL);
                     } else {
-                        context.metrics.add(Metric.MOVED_BYTES_TOTAL, chunk.getStoredLength());
+                        context.metrics.add(Metric.MOVED_BYTES_TOTAL, storedLength);
                     }
                     finish.run();
                 },
@@ -126,8 +148,6 @@ public final class Relocator {
                     }
                     finish.run();
                 });
-        source.accept(Callback.of(data -> mover.moveChunk(chunk, purpose, data, completion), completion::onFailure));
-        return true;
     }
 
     /** A chunk that cannot move now is dropped from the queue, since its holder asks again. */
