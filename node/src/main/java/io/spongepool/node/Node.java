@@ -142,8 +142,8 @@ final class Node {
         GrantPublisher grantPublisher = new GrantPublisher(localSettings, nodeCore.getGrantService(), disk, core);
         startCore(nodeCore, memoryDirectory);
 
-        PoolLimitController poolLimit = PoolLimitController.start(
-                ComponentSettings.createPoolSettings(config), admin, localMemory, disk::hasSlots, core);
+        PoolLimitController poolLimit =
+                PoolLimitController.start(ComponentSettings.createPoolSettings(config), admin, localMemory, disk, core);
         network.setConflictHandler((address, ipAddress) -> identity.resolveConflict(address, ipAddress)
                 .ifPresent(self -> {
                     nodeCore.changeIdentity(self);

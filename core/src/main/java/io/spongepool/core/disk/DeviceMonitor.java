@@ -20,6 +20,12 @@ final class DeviceMonitor {
     /** The share of the rate above which the node's pieces compete with transfers that it did not submit. */
     private static final double SHARED_FRACTION = 0.1;
 
+    /** The file system's own commits cause fewer cache flushes than this. */
+    private static final double MIN_FOREIGN_FLUSHES_PER_SECOND = 5;
+
+    /** Paced writes say nothing about the rate, so pacing pauses for a new sample after this time. */
+    private static final long MAX_PACING_NANOS = 10 * Durations.SECOND;
+
     /** Cumulative counts of the node's own transfers. */
     private static final class Totals {
         long nanos = Durations.NEVER;
@@ -48,6 +54,7 @@ final class DeviceMonitor {
     private long completedWriteBytes;
     private long completedReadBytes;
     private boolean probed;
+    private boolean delayed;
 
     private long submittedReadBytes;
     private long totalCompletedReadBytes;
@@ -58,6 +65,10 @@ final class DeviceMonitor {
     private long busyChangeNanos;
     private long sampledBusyNanos;
     private double unsubmittedBytesPerSecond;
+    private double foreignWriteBytesPerSecond;
+    private long lastForeignWriteNanos = Durations.NEVER;
+    private double flushesPerSecond;
+    private double lastSampleBytesPerSecond;
     private boolean shared;
     private boolean contended;
     private long bytesPerSecond = INITIAL_BYTES_PER_SECOND;
@@ -82,6 +93,25 @@ final class DeviceMonitor {
     /** Returns whether other jobs or the kernel's own write-back make long transfers. */
     boolean isShared() {
         return shared;
+    }
+
+    /**
+     * Returns a rate just below the device's while another job syncs files, and otherwise 0. A device that meters its
+     * rate makes each request wait for the next period once the node has used up this one.
+     */
+    long getPacingBytesPerSecond(long nowNanos) {
+        return flushesPerSecond >= MIN_FOREIGN_FLUSHES_PER_SECOND && nowNanos - lastRateNanos < MAX_PACING_NANOS
+                ? (long) (0.9 * lastSampleBytesPerSecond)
+                : 0;
+    }
+
+    /** Returns when another job last synced files or wrote at a substantial part of the device's rate. */
+    long getLastForeignWriteNanos() {
+        return lastForeignWriteNanos;
+    }
+
+    void recordPacingDelay() {
+        delayed = true;
     }
 
     /** A disk that was once slow is avoided, so only another probe would notice its recovery. */
@@ -124,12 +154,17 @@ final class DeviceMonitor {
         }
         setBusy(nowNanos, busy);
         totals.nanos = nowNanos;
+        long previousBytes = totals.writtenBytes + totals.readBytes;
         totalCompletedReadBytes += completedReadBytes;
         if (counters != null && lastCounters != null) {
             attributeTransfers(counters, lastCounters, unwrittenBytes, intervalNanos);
         } else {
             totals.writtenBytes += completedWriteBytes;
             totals.readBytes += completedReadBytes;
+        }
+        if (flushesPerSecond >= MIN_FOREIGN_FLUSHES_PER_SECOND
+                || foreignWriteBytesPerSecond > assumedBytesPerSecond / 3.0) {
+            lastForeignWriteNanos = nowNanos;
         }
         shared = counters != null && unsubmittedBytesPerSecond > SHARED_FRACTION * assumedBytesPerSecond;
         contended = counters != null
@@ -141,17 +176,21 @@ final class DeviceMonitor {
                                 totals.writtenBytes + submittedReadBytes,
                                 totals.writtenBytes + totalCompletedReadBytes),
                         assumedBytesPerSecond);
-        updateRate(!probed && totals.busyNanos - sampledBusyNanos >= intervalNanos / 10 * 9);
+        updateRate(
+                !probed && !delayed && totals.busyNanos - sampledBusyNanos >= intervalNanos / 10 * 9,
+                totals.writtenBytes + totals.readBytes > previousBytes);
         sampledBusyNanos = totals.busyNanos;
         lastCounters = counters;
         completedWriteBytes = 0;
         completedReadBytes = 0;
         probed = false;
+        delayed = false;
     }
 
     void addRateSample(long nowNanos, double sampleBytesPerSecond) {
         rateSampleCount = Math.min(rateSampleCount + 1, needsProbe(nowNanos) ? 2 : SMOOTHING_SAMPLE_COUNT);
         lastRateNanos = nowNanos;
+        lastSampleBytesPerSecond = sampleBytesPerSecond;
         // Unlike an arithmetic mean, a geometric one soon corrects an estimate that is many times too high.
         double factor = StrictMath.pow(sampleBytesPerSecond / bytesPerSecond, 1.0 / rateSampleCount);
         bytesPerSecond = Math.max(1, Math.round(bytesPerSecond * factor));
@@ -170,22 +209,32 @@ final class DeviceMonitor {
         totals.deviceBytes += deviceWrittenBytes + deviceReadBytes;
         long unsubmittedBytes =
                 probed ? 0 : deviceWrittenBytes + deviceReadBytes - completedWriteBytes - completedReadBytes;
-        // The mean over about four samples cancels the pieces that were partly done at one of them.
-        unsubmittedBytesPerSecond =
-                Math.max(0, 0.75 * unsubmittedBytesPerSecond + 0.25e9 * unsubmittedBytes / intervalNanos);
+        unsubmittedBytesPerSecond = smoothRate(unsubmittedBytesPerSecond, unsubmittedBytes, intervalNanos);
+        foreignWriteBytesPerSecond =
+                smoothRate(foreignWriteBytesPerSecond, probed ? 0 : deviceWrittenBytes - ownBytes, intervalNanos);
+        flushesPerSecond = smoothRate(flushesPerSecond, counters.flushCount() - previous.flushCount(), intervalNanos);
+    }
+
+    /** The mean over about a second cancels the pieces that were partly done at a sample. */
+    private static double smoothRate(double previousRate, long count, long intervalNanos) {
+        double weight = Math.min(0.5, (double) intervalNanos / Durations.SECOND);
+        return Math.max(0, (1 - weight) * previousRate + weight * 1e9 * (double) count / (double) intervalNanos);
     }
 
     /** A throttle's burst allowance and a drive's cache distort all but long periods of saturation. */
-    private void updateRate(boolean saturated) {
+    private void updateRate(boolean saturated, boolean progressed) {
         long nanos = totals.nanos - rateWindowStart.nanos;
-        if (saturated && nanos < RATE_WINDOW_NANOS) {
+        // A window ends just after a request, or a slow device would seem to alternate between zero and a high rate.
+        if (saturated && (nanos < RATE_WINDOW_NANOS || !progressed)) {
             return;
         }
         long writtenBytes = totals.writtenBytes - rateWindowStart.writtenBytes;
         long bytes = writtenBytes + totals.readBytes - rateWindowStart.readBytes;
         if (saturated
                 && writtenBytes > bytes / 2
-                && bytes >= MIN_MEAN_TURN_BYTES * (totals.turnCount - rateWindowStart.turnCount)) {
+                && bytes
+                        >= Math.min(MIN_MEAN_TURN_BYTES, bytesPerSecond / 10)
+                                * (totals.turnCount - rateWindowStart.turnCount)) {
             addRateSample(totals.nanos, bytes * 1e9 / nanos);
             totalBytesPerSecond = (long) ((totals.deviceBytes - rateWindowStart.deviceBytes) * 1e9 / nanos);
         }

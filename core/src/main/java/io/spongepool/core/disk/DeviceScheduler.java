@@ -29,10 +29,10 @@ final class DeviceScheduler {
 
     private static final int MAX_PIECE_COUNT = 64;
 
-    /** During a reclaim, writes get this multiple of the reads' time, and of the usual queue depth on a shared disk. */
+    /** During a reclaim, writes get this multiple of the reads' time, and of the usual turn. */
     private static final int URGENT_WEIGHT = 8;
 
-    /** Pieces in one direction that make no progress for this long do not hold up the other direction. */
+    /** Pieces in one direction that are this much later than expected do not hold up the other direction. */
     private static final long OVERDUE_NANOS = Durations.SECOND;
 
     /** An idle disk leaves unwritten what it writes in this fraction of the write-back delay: by default, in 1 s. */
@@ -45,7 +45,9 @@ final class DeviceScheduler {
         long progressNanos;
 
         boolean isOverdue() {
-            return pieceCount > 0 && context.getNanos() - progressNanos > OVERDUE_NANOS;
+            return pieceCount > 0
+                    && context.getNanos() - progressNanos
+                            > OVERDUE_NANOS + 2 * Durations.getTransferNanos(bytes, getWriteBytesPerSecond());
         }
     }
 
@@ -62,6 +64,8 @@ final class DeviceScheduler {
     private long writeLeadBytes;
 
     private long dirtyLimitBytes = Long.MAX_VALUE;
+    private long nextWriteNanos;
+    private boolean delaying;
     private boolean probing;
 
     DeviceScheduler(DiskContext context) {
@@ -83,6 +87,16 @@ final class DeviceScheduler {
 
     long getDirtyLimitBytes() {
         return dirtyLimitBytes;
+    }
+
+    /** A disk divides its time by queued bytes, so beside other long transfers a whole turn is submitted at once. */
+    boolean isShared() {
+        return monitor.isShared() || (isReclaiming() && monitor.isContended());
+    }
+
+    /** A short extent costs other jobs two seeks as well, so on a busy disk it waits one turn for more bytes. */
+    boolean isWorthTurn(long bytes, long ageNanos) {
+        return !monitor.isContended() || bytes >= getTurnBytes() / 2 || ageNanos >= TURN_NANOS;
     }
 
     int getTurnBytes() {
@@ -133,30 +147,49 @@ final class DeviceScheduler {
                 if (turn == null) {
                     break;
                 }
-                remainingTurnBytes = getTurnBytes();
+                remainingTurnBytes = turn.getKind() == Turn.Kind.URGENT_WRITE
+                        ? getBytesIn(URGENT_WEIGHT * TURN_NANOS, MIN_TURN_BYTES, MAX_TURN_BYTES)
+                        : getTurnBytes();
                 // The seek costs about one piece.
                 chargeTurn(turn, getPieceBytes());
                 monitor.recordTurn();
             }
+            if (tryDelayWrite(turn)) {
+                break;
+            }
             int bytes = submitPiece(turn);
             remainingTurnBytes -= bytes;
-            if (bytes == 0 || remainingTurnBytes <= 0) {
+            if (bytes == 0
+                    || remainingTurnBytes < getPieceBytes() / 2
+                    || (turn.getKind().isWrite() && isShared())) {
                 turn = null;
             }
         }
         monitor.setBusy(context.getNanos(), writes.pieceCount + reads.pieceCount > 0);
     }
 
-    /** A disk divides its time by queued bytes, so beside other long transfers a shallow queue would get little of it. */
+    private boolean tryDelayWrite(Turn current) {
+        long delayNanos = nextWriteNanos - context.getNanos();
+        if (delayNanos <= 0 || !current.getKind().isWrite() || current.getKind() == Turn.Kind.URGENT_WRITE) {
+            return false;
+        }
+        monitor.recordPacingDelay();
+        if (!delaying) {
+            delaying = true;
+            context.scheduler.schedule(delayNanos, () -> {
+                delaying = false;
+                dispatchPieces();
+            });
+        }
+        return true;
+    }
+
     private boolean hasRoom() {
         int pieceCount = (writes.isOverdue() ? 0 : writes.pieceCount) + (reads.isOverdue() ? 0 : reads.pieceCount);
         long bytes = (writes.isOverdue() ? 0 : writes.bytes) + (reads.isOverdue() ? 0 : reads.bytes);
-        long limitBytes = 2L * getPieceBytes();
-        int weight = isReclaiming() ? URGENT_WEIGHT : 1;
-        if (monitor.isShared() || (weight > 1 && monitor.isContended())) {
-            limitBytes = Math.max(limitBytes, (long) weight * getTurnBytes());
-        }
-        return pieceCount < 2 || (pieceCount < weight * MAX_PIECE_COUNT && bytes + getPieceBytes() / 2 < limitBytes);
+        long limitBytes = isShared() ? getTurnBytes() : 2L * getPieceBytes();
+        return pieceCount < (isShared() ? 1 : 2)
+                || (pieceCount < MAX_PIECE_COUNT && bytes + getPieceBytes() / 2 < limitBytes);
     }
 
     private @Nullable Turn selectTurn() {
@@ -183,7 +216,8 @@ final class DeviceScheduler {
     private int submitPiece(Turn current) {
         boolean write = current.getKind().isWrite();
         Direction direction = getDirection(current);
-        int bytes = current.submitPiece(getPieceBytes(), completedBytes -> {
+        int maxBytes = write && isShared() ? (int) remainingTurnBytes : getPieceBytes();
+        int bytes = current.submitPiece(maxBytes, completedBytes -> {
             direction.pieceCount--;
             direction.bytes -= completedBytes;
             direction.progressNanos = context.getNanos();
@@ -197,6 +231,13 @@ final class DeviceScheduler {
             direction.bytes += bytes;
             monitor.recordSubmission(write, bytes);
             chargeTurn(current, bytes);
+            long pacingRate = write && !isShared() ? monitor.getPacingBytesPerSecond(context.getNanos()) : 0;
+            if (pacingRate > 0) {
+                // A timer that was late by up to one piece is made up for.
+                nextWriteNanos =
+                        Math.min(Math.max(nextWriteNanos, context.getNanos() - PIECE_NANOS), context.getNanos())
+                                + Durations.getTransferNanos(bytes, pacingRate);
+            }
         }
         return bytes;
     }
@@ -204,7 +245,7 @@ final class DeviceScheduler {
     private void chargeTurn(Turn current, long bytes) {
         long weight = isReclaiming() ? URGENT_WEIGHT : 1;
         writeLeadBytes += current.getKind().isWrite() ? bytes : -weight * bytes;
-        writeLeadBytes = Math.max(-weight * getTurnBytes(), Math.min(getTurnBytes(), writeLeadBytes));
+        writeLeadBytes = Math.max(-weight * getTurnBytes(), Math.min(weight * getTurnBytes(), writeLeadBytes));
     }
 
     private boolean hasReads() {
@@ -212,7 +253,7 @@ final class DeviceScheduler {
     }
 
     private boolean isReclaiming() {
-        return context.getNanos() - lastUrgentNanos < URGENT_WEIGHT * TURN_NANOS;
+        return context.getNanos() - lastUrgentNanos < 4 * URGENT_WEIGHT * TURN_NANOS;
     }
 
     private Direction getDirection(Turn current) {

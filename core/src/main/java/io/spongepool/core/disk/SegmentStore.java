@@ -34,6 +34,9 @@ public final class SegmentStore implements DiskStore {
 
     private static final long MAX_ACTIVATED_BYTES_PER_PASS = 1L << 30;
 
+    /** Other jobs' buffered writes show only when they reach the disk, so a writer counts for several delays. */
+    private static final int WRITER_EXPIRY_DELAY_COUNT = 10;
+
     /** The pending reads of a slot, which a hole would fill with zeros. */
     private static final class Pin {
         int readCount;
@@ -307,6 +310,13 @@ public final class SegmentStore implements DiskStore {
     public boolean isContended() {
         long contendedCount = sumOverHealthyDevices(device -> device.monitor.isContended() ? 1 : 0);
         return contendedCount > 0 && 2 * contendedCount >= sumOverHealthyDevices(device -> 1);
+    }
+
+    @Override
+    public boolean hasOtherWriters() {
+        long startNanos = context.getNanos()
+                - WRITER_EXPIRY_DELAY_COUNT * context.settings.writeBackDelay().toNanos();
+        return sumOverHealthyDevices(device -> device.monitor.getLastForeignWriteNanos() > startNanos ? 1 : 0) > 0;
     }
 
     private Range pinRange(long address, int offset, int length) {

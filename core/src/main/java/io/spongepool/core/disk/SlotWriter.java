@@ -28,6 +28,7 @@ final class SlotWriter {
     /** A smaller segment is more likely to be deleted whole, which unlike a hole never makes the kernel write it. */
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
 
+    private static final int MIN_SEGMENT_BYTES = 1 << 20;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long SEGMENT_IDLE_NANOS = 10 * Durations.SECOND;
 
@@ -66,6 +67,7 @@ final class SlotWriter {
     private int lastVolumeIndex;
     private long externalBytes;
     private long copyingBytes;
+    private long unsealedBytes;
 
     SlotWriter(DiskContext context, RandomGenerator random) {
         this.context = context;
@@ -98,14 +100,9 @@ final class SlotWriter {
         return bytes;
     }
 
-    /** XFS allocates up to a file's length ahead until the file is sealed, which must not cause a refusal. */
     void onTick() {
-        long activeBytes = appendersByStream.values().stream()
-                .mapToLong(appender -> appender.segment.appendOffset)
-                .sum();
-        sealSegments(segment -> context.getNanos() - segment.lastAppendNanos >= SEGMENT_IDLE_NANOS
-                || (segment.appendOffset >= MAX_SEGMENT_BYTES / 16
-                        && segment.volume.space.getLendableBytes() < 2 * activeBytes));
+        sealSegments(segment ->
+                context.getNanos() - segment.lastAppendNanos >= SEGMENT_IDLE_NANOS || isSpaceScarce(segment));
         resumeWrites();
     }
 
@@ -120,7 +117,7 @@ final class SlotWriter {
     void forgetSegment(Segment segment) {
         Appender appender = appendersBySegment.remove(segment);
         if (appender != null) {
-            appendersByStream.remove(appender.key, appender);
+            endAppends(appender);
         }
     }
 
@@ -151,6 +148,10 @@ final class SlotWriter {
         volume.slotBytes += length;
         volume.writeBack.addUnwrittenBytes(length);
         appender.attempts.add(new Attempt(request, slot, context.getNanos()));
+        unsealedBytes += length;
+        if (isSpaceScarce(segment)) {
+            sealAppender(appender);
+        }
         if (!appendersWaitingForSpace.contains(appender)) {
             startCopy(appender);
         }
@@ -192,9 +193,23 @@ final class SlotWriter {
         return appender;
     }
 
-    private void sealAppender(Appender appender) {
+    /** XFS allocates up to twice a file's length ahead until the file is sealed, which must not exceed a limit. */
+    private boolean isSpaceScarce(Segment segment) {
+        FileSystemSpace space = segment.volume.space;
+        long freeBytes = space.getLendableBytes() > 0 ? space.getLendableBytes() : space.getAvailableBytes();
+        return 2 * unsealedBytes > Math.min(freeBytes, getUnallocatedBytes())
+                && segment.appendOffset >= Math.max(MIN_SEGMENT_BYTES, unsealedBytes / appendersByStream.size());
+    }
+
+    private void endAppends(Appender appender) {
         appender.sealed = true;
-        appendersByStream.remove(appender.key, appender);
+        if (appendersByStream.remove(appender.key, appender)) {
+            unsealedBytes -= appender.segment.appendOffset;
+        }
+    }
+
+    private void sealAppender(Appender appender) {
+        endAppends(appender);
         if (!appender.copying && appender.attempts.isEmpty() && appendersBySegment.remove(appender.segment) != null) {
             appender.segment.volume.files.seal(appender.segment.id);
         }
@@ -302,7 +317,7 @@ final class SlotWriter {
             }
         };
         // The error of an earlier write-back may have covered these pages too.
-        if (segment.writeBackFailed || volume.writeBacks.isStalled()) {
+        if (segment.writeBackFailed || volume.getState() == Volume.State.FAILED) {
             volume.writeBack.addUnwrittenBytes(-attempt.slot().length());
             onComplete.accept(false);
         } else if (volume.isWriteThrough()) {

@@ -123,6 +123,9 @@ final class Volume {
     void recordFailure(Failure failure) {
         long nowNanos = context.getNanos();
         State newState = failure.kind() == Failure.Kind.NO_SPACE && state != State.FAILED ? State.FULL : State.FAILED;
+        if (newState == State.FAILED) {
+            writeBack.abandonAllSlots();
+        }
         if (state == newState && nowNanos < retryNanos) {
             return;
         }
@@ -161,7 +164,7 @@ final class Volume {
         }
     }
 
-    private boolean isStalled() {
+    boolean isStalled() {
         return watchdogs.stream().anyMatch(Watchdog::isStalled);
     }
 

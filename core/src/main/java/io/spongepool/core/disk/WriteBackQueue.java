@@ -143,7 +143,7 @@ final class WriteBackQueue {
                 dirty.urgent |= urgent;
                 volume.device.requestDispatch();
             }
-        } else if (segment.hasUntrackedPages && !volume.writeBacks.isStalled() && segment.located) {
+        } else if (segment.hasUntrackedPages && !segment.writeBackFailed && !volume.isStalled() && segment.located) {
             addUnwrittenBytes(range.length());
             addSlot(segment, range);
             waitForSlot(segment, range, urgent, waiter);
@@ -151,6 +151,19 @@ final class WriteBackQueue {
             boolean written = !segment.hasUntrackedPages;
             context.scheduler.schedule(0, () -> waiter.accept(written));
         }
+    }
+
+    /** Reports all dirty slots as unreliable, and stops counting them. */
+    void abandonAllSlots() {
+        Set<Long> addresses = new LinkedHashSet<>();
+        for (DirtySegment dirty : List.copyOf(dirtySegments.values())) {
+            dirty.segment.hasUntrackedPages = true;
+            for (DirtySlot slot : List.copyOf(dirty.slots.values())) {
+                addresses.add(dirty.segment.getAddress(slot.range));
+                finishSlot(dirty, slot, false);
+            }
+        }
+        context.reportUnreliableSlots(addresses);
     }
 
     /** Prefers long extents. The age in the score bounds the wait of short ones. */
@@ -164,7 +177,8 @@ final class WriteBackQueue {
                 continue;
             }
             long ageNanos = nowNanos - dirty.queuedSlots.firstEntry().getValue().sinceNanos;
-            boolean required = aboveThreshold || !dirty.awaitedOffsets.isEmpty() || ageNanos >= maxAgeNanos;
+            boolean awaited = !dirty.awaitedOffsets.isEmpty() && volume.device.isWorthTurn(dirty.queuedBytes, ageNanos);
+            boolean required = aboveThreshold || awaited || dirty.urgent || ageNanos >= maxAgeNanos;
             Turn.Kind kind = dirty.urgent ? Turn.Kind.URGENT_WRITE : required ? Turn.Kind.WRITE : Turn.Kind.EARLY_WRITE;
             double score = (double) dirty.queuedBytes * (ageNanos + 1);
             if ((required || earlyWrites)
@@ -181,7 +195,9 @@ final class WriteBackQueue {
         Range range = new Range(offset, slots.get(slots.size() - 1).range.getEnd() - offset);
         int bytes = slots.stream().mapToInt(slot -> slot.range.length()).sum();
         volume.writeBacks.<Boolean>runCall(
-                callback -> volume.files.writeBack(dirty.segment.id, range, callback),
+                volume.device.isShared()
+                        ? callback -> volume.files.writeBackExclusively(dirty.segment.id, range, callback)
+                        : callback -> volume.files.writeBack(dirty.segment.id, range, callback),
                 Callback.of(
                         unused -> {
                             volume.recordWriteBack(bytes);
@@ -195,30 +211,12 @@ final class WriteBackQueue {
         return bytes;
     }
 
+    /** A timeout has failed the directory already. The kernel reports an error once for the whole file. */
     private void onWriteBackFailure(Segment segment, Failure failure) {
-        if (failure.kind() == Failure.Kind.TIMEOUT) {
-            for (DirtySegment dirty : List.copyOf(dirtySegments.values())) {
-                dirty.segment.hasUntrackedPages = true;
-                abandonSlots(dirty);
-            }
-        } else if (!segment.liveRanges.isEmpty()) {
-            // The kernel reports an error once for the whole file, so any of its dirty slots may be affected.
+        if (failure.kind() != Failure.Kind.TIMEOUT && !segment.liveRanges.isEmpty()) {
             segment.writeBackFailed = true;
             volume.recordWriteBackFailure(failure);
-            DirtySegment dirty = dirtySegments.get(segment);
-            if (dirty != null) {
-                abandonSlots(dirty);
-            }
         }
-    }
-
-    private void abandonSlots(DirtySegment dirty) {
-        Set<Long> addresses = new LinkedHashSet<>();
-        for (DirtySlot slot : List.copyOf(dirty.slots.values())) {
-            addresses.add(dirty.segment.getAddress(slot.range));
-            finishSlot(dirty, slot, false);
-        }
-        context.reportUnreliableSlots(addresses);
     }
 
     private void finishSlot(DirtySegment dirty, DirtySlot slot, boolean written) {

@@ -16,6 +16,12 @@ final class ReleaseBudget {
 
     private static final long MAX_WRITE_THROUGH_NANOS = 2 * Durations.SECOND;
 
+    /** The kernel's flusher, whose deep queue delays every fsync, starts at two thirds of the throttle level. */
+    private static final int MIN_RESERVED_PERCENT = 36;
+
+    /** Other jobs can dirty what the disks write in this part of the backing time without a wait: by default, in 4 s. */
+    private static final int BACKING_TO_BURST_RATIO = 12;
+
     private final CoreSettings settings;
     private final DiskStore disk;
     private long dirtyLimitBytes;
@@ -56,14 +62,27 @@ final class ReleaseBudget {
 
     /** Returns the part of the budget for the node's writes. */
     long getTargetBytes() {
-        return raiseToMinimum(getTotalBytes() / 4 + Math.max(0, getTotalBytes() - getTotalBytes() / 4 - taskBytes));
+        long bytes = Math.min(getBackingBytes(), getThrottleBytes() - getReservedBytes());
+        return raiseToMinimum(Math.max(getTotalBytes() / 4, bytes - taskBytes));
+    }
+
+    /** Returns the part of the kernel's limit for other jobs. It shortens bursts, so there is none without writers. */
+    private long getReservedBytes() {
+        long burstBytes = Math.min(getThrottleBytes() / 5 * 3, getBackingBytes() / BACKING_TO_BURST_RATIO);
+        return disk.hasOtherWriters() ? Math.max(getThrottleBytes() / 100 * MIN_RESERVED_PERCENT, burstBytes) : 0;
     }
 
     private long getTotalBytes() {
+        return raiseToMinimum(Math.min(getBackingBytes(), getThrottleBytes()));
+    }
+
+    private long getBackingBytes() {
         // A measured rate can be a few percent too high.
-        long backingBytes =
-                Durations.getBytesIn(settings.getBackingTime().toNanos() / 16 * 15, disk.getWriteBytesPerSecond());
-        return raiseToMinimum(Math.min(backingBytes, Math.min(dirtyLimitBytes, disk.getMaxUnwrittenBytes())));
+        return Durations.getBytesIn(settings.getBackingTime().toNanos() / 16 * 15, disk.getWriteBytesPerSecond());
+    }
+
+    private long getThrottleBytes() {
+        return Math.min(dirtyLimitBytes, disk.getMaxUnwrittenBytes());
     }
 
     /** Returns the unwritten bytes at which writes wait. */

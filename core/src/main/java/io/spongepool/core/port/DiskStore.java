@@ -85,4 +85,7 @@ public interface DiskStore extends ChunkStore {
 
     /** Returns whether other jobs are using the disks, so that optional writes would slow them. */
     boolean isContended();
+
+    /** Returns whether other jobs have written to the disks in the last minutes. */
+    boolean hasOtherWriters();
 }

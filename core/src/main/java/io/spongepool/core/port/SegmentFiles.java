@@ -42,7 +42,12 @@ public interface SegmentFiles {
             @Nullable Counters counters) {}
 
     /** The completed I/O of all processes and the kernel since boot, and the time with requests in the device. */
-    record Counters(long readBytes, long writtenBytes, long busyMillis) {}
+    record Counters(long readBytes, long writtenBytes, long busyMillis, long flushCount) {
+        /** For a kernel that does not count cache flushes. */
+        public Counters(long readBytes, long writtenBytes, long busyMillis) {
+            this(readBytes, writtenBytes, busyMillis, 0);
+        }
+    }
 
     /**
      * What was found before the core started. The wait for a hung disk is bounded.
@@ -101,6 +106,14 @@ public interface SegmentFiles {
      * failure, any page of the segment that was dirty may be clean and not on the disk.
      */
     void writeBack(long segmentId, Range range, Callback<Boolean> callback);
+
+    /**
+     * Like {@link #writeBack}, but submitted only once the earlier calls have completed. Beside other jobs' reads, the
+     * kernel's write-back throttling allows such a call a deeper queue.
+     */
+    default void writeBackExclusively(long segmentId, Range range, Callback<Boolean> callback) {
+        writeBack(segmentId, range, callback);
+    }
 
     /** Submits reads of a range's missing pages, in the order of the calls, and completes when they are cached. */
     void load(long segmentId, Range range, Callback<Boolean> callback);

@@ -48,13 +48,27 @@ class DeviceSchedulerTest extends StoreTestBase {
     }
 
     @Test
+    void leavesSomeOfTheRateWhileAnotherJobSyncs() {
+        disk.flushesPerSecond = 20;
+        startStore(disk);
+        evictSlots(writeSlots(4000, MIB, 10), false);
+
+        assertThat(measureMillisUntil(() -> evictionCount == 4000)).isBetween(43_000L, 46_000L);
+        assertThat(store.getWriteBytesPerSecond() / MIB).isBetween(95L, 100L);
+        assertThat(store.hasOtherWriters()).isTrue();
+        disk.flushesPerSecond = 0;
+        clock.runForMillis(300_000);
+        assertThat(store.hasOtherWriters()).isFalse();
+    }
+
+    @Test
     void writesLongExtentsBesideStreamingJob() {
         startStore(disk);
         disk.startForeignReader(8 * MIB);
         clock.runForMillis(3000);
         evictSlots(writeSlots(1000, MIB, 10), false);
 
-        assertThat(measureMillisUntil(() -> evictionCount == 1000)).isBetween(13_000L, 15_000L);
+        assertThat(measureMillisUntil(() -> evictionCount == 1000)).isBetween(12_500L, 15_000L);
         assertThat(store.getWriteBytesPerSecond() / MIB).isBetween(65L, 80L);
         assertThat(store.isContended()).isTrue();
     }
@@ -132,6 +146,7 @@ class DeviceSchedulerTest extends StoreTestBase {
         clock.runForMillis(15_000);
 
         assertThat(store.getWriteBytesPerSecond() / MIB).isBetween(37L, 43L);
+        assertThat(store.hasOtherWriters()).isFalse();
         assertThat(store.isContended()).isFalse();
     }
 

@@ -66,6 +66,7 @@ public final class ScriptedFiles implements SegmentFiles {
     boolean spaceLags;
     boolean listable = true;
     int largePageBytes = DiskStore.BLOCK_BYTES;
+    int flushesPerSecond;
     int payloadCount;
     long activatedBytes;
     long maxQueueNanos;
@@ -312,7 +313,8 @@ public final class ScriptedFiles implements SegmentFiles {
             counters = new Counters(
                     counters.readBytes() + (write ? 0 : range.length()),
                     counters.writtenBytes() + (write ? range.length() : 0),
-                    counters.busyMillis() + busyMillis);
+                    counters.busyMillis() + busyMillis,
+                    flushesPerSecond * clock.getNanos() / Durations.SECOND);
             onComplete.run();
         });
     }

@@ -1,6 +1,7 @@
 package io.spongepool.node.memory;
 
 import io.spongepool.core.admin.AdminService;
+import io.spongepool.core.disk.SegmentStore;
 import io.spongepool.core.port.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,7 +10,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +30,7 @@ public final class PoolLimitController implements AutoCloseable {
     private final PoolLimitPolicy policy;
     private final AdminService admin;
     private final MemoryStore staging;
-    private final BooleanSupplier poolInUse;
+    private final SegmentStore disk;
     private final Executor core;
     private final Thread thread = new Thread(this::runSamplingLoop, "pool-limit");
     private final AtomicBoolean reservationAdded = new AtomicBoolean();
@@ -40,20 +40,20 @@ public final class PoolLimitController implements AutoCloseable {
     private volatile boolean closed;
 
     private PoolLimitController(
-            PoolSettings settings, AdminService admin, MemoryStore staging, BooleanSupplier poolInUse, Executor core)
+            PoolSettings settings, AdminService admin, MemoryStore staging, SegmentStore disk, Executor core)
             throws IOException {
         this.policy = new PoolLimitPolicy(settings);
         this.admin = admin;
         this.staging = staging;
-        this.poolInUse = poolInUse;
+        this.disk = disk;
         this.core = core;
     }
 
-    /** Sets the first limit and starts sampling. {@code getResidentBytes} and {@code poolInUse} must be thread-safe. */
+    /** Sets the first limit and starts sampling. {@code getResidentBytes} must be thread-safe. */
     public static PoolLimitController start(
-            PoolSettings settings, AdminService admin, MemoryStore staging, BooleanSupplier poolInUse, Executor core)
+            PoolSettings settings, AdminService admin, MemoryStore staging, SegmentStore disk, Executor core)
             throws IOException {
-        PoolLimitController controller = new PoolLimitController(settings, admin, staging, poolInUse, core);
+        PoolLimitController controller = new PoolLimitController(settings, admin, staging, disk, core);
         controller.updateLimit();
         controller.thread.setDaemon(true);
         controller.thread.start();
@@ -101,10 +101,10 @@ public final class PoolLimitController implements AutoCloseable {
     private void waitForNextSample() {
         long startNanos = System.nanoTime();
         do {
-            LockSupport.parkNanos(poolInUse.getAsBoolean() ? ACTIVE_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS);
+            LockSupport.parkNanos(disk.hasSlots() ? ACTIVE_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS);
         } while (!closed
                 && !reservationAdded.getAndSet(false)
-                && !poolInUse.getAsBoolean()
+                && !disk.hasSlots()
                 && System.nanoTime() - startNanos < IDLE_SAMPLE_INTERVAL_NANOS);
     }
 
@@ -117,12 +117,17 @@ public final class PoolLimitController implements AutoCloseable {
         // A cgroup gets the machine's ratio, which cgroup v2 enforces.
         double dirtyRatio = (double) systemMemory.readThrottleThresholdBytes()
                 / Math.max(1, domains.get(0).availableBytes());
-        long dirtyBytes = (long) (Math.min(1, dirtyRatio)
-                * domains.stream().mapToLong(MemoryDomain::availableBytes).min().orElseThrow());
+        long availableBytes = Math.max(
+                0,
+                domains.stream().mapToLong(MemoryDomain::availableBytes).min().orElseThrow());
+        boolean kernelWaits = !systemMemory.hasMultiGenerationLru();
         long limitBytes;
         synchronized (policy) {
             limitBytes = policy.updateLimit(domains, staging.getResidentBytes(), System.nanoTime());
         }
-        core.execute(() -> admin.setPoolLimits(limitBytes, dirtyBytes));
+        core.execute(() -> admin.setPoolLimits(
+                limitBytes,
+                PoolLimitPolicy.computeDirtyLimit(
+                        availableBytes, dirtyRatio, kernelWaits, disk.getWriteBytesPerSecond())));
     }
 }

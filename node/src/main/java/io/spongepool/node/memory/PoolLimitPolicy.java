@@ -15,6 +15,9 @@ final class PoolLimitPolicy {
     static final int MAX_RESERVATION_COUNT = 4096;
     private static final long MAX_RESERVATION_BYTES = 1L << 48;
 
+    /** One thread takes former page cache at up to 3 GiB/s, and a quarter of the disks' rate still goes to new chunks. */
+    private static final double MAX_GROWTH_BYTES_PER_SECOND = 4L << 30;
+
     private record Reservation(long bytes, long expiryNanos) {}
 
     private final PoolSettings settings;
@@ -27,6 +30,16 @@ final class PoolLimitPolicy {
     PoolLimitPolicy(PoolSettings settings) {
         this.settings = settings;
         this.limitBytes = settings.maxPoolBytes();
+    }
+
+    /**
+     * Returns the most unwritten bytes. Unless the kernel waits for them, the disks must write them in the time in which
+     * a growing process takes the other available memory. See journal/disk-scheduler.md.
+     */
+    static long computeDirtyLimit(
+            long availableBytes, double dirtyRatio, boolean kernelWaits, long diskBytesPerSecond) {
+        double maxRatio = kernelWaits ? 1 : Math.min(1, (double) diskBytesPerSecond / MAX_GROWTH_BYTES_PER_SECOND);
+        return (long) (Math.min(dirtyRatio, maxRatio) * (double) availableBytes);
     }
 
     /** Adds or replaces a reservation. Beyond {@link #MAX_RESERVATION_COUNT}, the oldest one expires early. */

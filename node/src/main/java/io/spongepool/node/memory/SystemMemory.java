@@ -93,6 +93,12 @@ public final class SystemMemory {
                 * MemoryMapping.PAGE_BYTES;
     }
 
+    /** Returns whether the kernel uses the multi-generation LRU, which kills a process instead of waiting for writes. */
+    boolean hasMultiGenerationLru() throws IOException {
+        Path file = procDirectory.resolveSibling("sys/kernel/mm/lru_gen/enabled");
+        return Files.exists(file) && (Long.decode(Files.readAllLines(file).get(0)) & 1) != 0;
+    }
+
     private void addHierarchy(Path cgroupPath, boolean version2, List<String> mounts) {
         for (String mount : mounts) {
             // proc(5): ID PARENT DEVICE ROOT MOUNT_POINT OPTIONS [OPTIONAL...] - TYPE SOURCE SUPER_OPTIONS

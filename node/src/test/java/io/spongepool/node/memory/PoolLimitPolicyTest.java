@@ -22,6 +22,14 @@ class PoolLimitPolicyTest {
         assertThat(updateLimit(availableGib, residentGib, 0)).isEqualTo(expectedGib);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 40, 6144", "false, 40, 400", "false, 150, 1500", "false, 1800, 6144"})
+    void keepsOnlyUnwrittenBytesThatKernelWaitsForOrDisksWriteInTime(
+            boolean kernelWaits, long diskMibPerSecond, long expectedMib) {
+        assertThat(PoolLimitPolicy.computeDirtyLimit(40L << 30, 0.15, kernelWaits, diskMibPerSecond << 20))
+                .isEqualTo(expectedMib << 20);
+    }
+
     @Test
     void followsTightestDomainWithItsOwnHeadroom() {
         List<MemoryDomain> domains = List.of(new MemoryDomain(64 * GIB, 60 * GIB), new MemoryDomain(8 * GIB, 6 * GIB));

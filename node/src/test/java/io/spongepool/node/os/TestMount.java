@@ -27,6 +27,20 @@ public final class TestMount implements AutoCloseable {
         return new TestMount(path);
     }
 
+    /** Mounts a new file system of {@code type} on a loop device, whose sparse file is {@code image}. */
+    public static TestMount mountImage(Path path, String type, Path image, long sizeBytes) throws IOException {
+        Files.createDirectories(path);
+        String script = "truncate -s $3 \"$2\" && mkfs.$1 -q \"$2\" && mount -o loop \"$2\" \"$0\"";
+        assumeTrue(
+                runCommand("sh", "-c", script, path.toString(), type, image.toString(), String.valueOf(sizeBytes)) == 0,
+                "needs root and mkfs." + type);
+        return new TestMount(path);
+    }
+
+    public void syncFileSystem() throws IOException {
+        assertThat(runCommand("sync", "--file-system", path.toString())).isZero();
+    }
+
     public Path getPath() {
         return path;
     }

@@ -165,6 +165,11 @@ final class AuditedDiskStore implements DiskStore {
     }
 
     @Override
+    public boolean hasOtherWriters() {
+        return store.hasOtherWriters();
+    }
+
+    @Override
     public void read(long address, int offset, int length, Callback<Payload> callback) {
         store.read(address, offset, length, callback);
     }

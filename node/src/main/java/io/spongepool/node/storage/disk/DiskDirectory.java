@@ -131,7 +131,9 @@ final class DiskDirectory {
     /** The fields are those of the kernel's Documentation/block/stat.rst, in which a sector has 512 bytes. */
     private static Counters readCounters(Path file) throws IOException {
         long[] fields = readNumbers(file);
-        return new Counters(fields[2] * 512, fields[6] * 512, fields[9]);
+        return fields.length > 15
+                ? new Counters(fields[2] * 512, fields[6] * 512, fields[9], fields[15])
+                : new Counters(fields[2] * 512, fields[6] * 512, fields[9]);
     }
 
     private static long[] readNumbers(Path file) throws IOException {

@@ -204,6 +204,12 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     }
 
     @Override
+    public void writeBackExclusively(long segmentId, Range range, Callback<Boolean> callback) {
+        Call<Boolean> wait = createAction(segmentId, Mode.READ, file -> waitForWrite(file, range));
+        startTransfer(writeSubmitter, () -> true, writeWaiter, wait, callback);
+    }
+
+    @Override
     public void load(long segmentId, Range range, Callback<Boolean> callback) {
         Call<Boolean> submit =
                 createAction(segmentId, Mode.READ, file -> file.prefetchRange(range.offset(), range.length()));

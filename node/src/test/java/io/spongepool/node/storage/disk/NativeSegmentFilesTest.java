@@ -33,26 +33,49 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disk store on real files. */
+@ParameterizedClass
+@ValueSource(strings = {"default", "ext4", "xfs", "btrfs"})
 class NativeSegmentFilesTest {
     private record Settings(List<Path> directories, DiskSettings store) {}
 
     private static final long WRITE_RATE = 200 * MIB;
 
+    @Parameter
+    String fileSystemType;
+
     @TempDir
-    Path root;
+    Path temporaryDirectory;
+
+    private Path root;
+    private TestMount rootMount;
 
     private final StoreDriver driver = new StoreDriver();
     private OpenStore opened;
     private DiskStore store;
 
+    @BeforeEach
+    void mountFileSystem() throws IOException {
+        root = Files.createDirectory(temporaryDirectory.resolve("root"));
+        if (!fileSystemType.equals("default")) {
+            rootMount = TestMount.mountImage(root, fileSystemType, temporaryDirectory.resolve("image"), 1024 * MIB);
+        }
+    }
+
     @AfterEach
-    void closeStore() {
+    void closeStore() throws IOException {
         if (store != null) {
             opened.close();
+        }
+        if (rootMount != null) {
+            rootMount.close();
         }
         driver.close();
     }
@@ -178,6 +201,44 @@ class NativeSegmentFilesTest {
         assertThat(chunks.stream().skip(1).map(chunk -> store.isCached(chunk.address())))
                 .containsExactly(true, true, true, false, false, false, false);
         driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void dropsSmallSlotsThatShareLargePages() throws IOException {
+        assumeCacheCanBeDropped();
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<Chunk> chunks = driver.writeChunks(store, 200, 20 * KIB);
+
+        chunks.forEach(this::evictChunk);
+
+        await().atMost(TIMEOUT).until(() -> store.getUndroppedBytes() == 0);
+        assertThat(findEvictedSlots(chunks)).hasSameSizeAs(chunks);
+        driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void storesNearlyAllSpaceAboveReserveAndLeavesReserve() throws IOException {
+        Path image = temporaryDirectory.resolve("small-image");
+        String type = fileSystemType.replace("default", "ext4");
+        try (TestMount mount = TestMount.mountImage(root.resolve("small"), type, image, 800 * MIB)) {
+            startStore(createSettings(List.of(mount.getPath()), Long.MAX_VALUE, 200 * MIB, WRITE_RATE));
+            long capacityBytes = store.getAvailableBytes();
+            List<Chunk> chunks = new ArrayList<>();
+
+            await().atMost(TIMEOUT).during(Duration.ofSeconds(2)).until(() -> {
+                while (store.getAvailableBytes() >= MIB) {
+                    driver.startWrite(store, MIB, chunks.size() / 100)
+                            .thenAccept(chunks::add)
+                            .exceptionally(refusal -> null)
+                            .join();
+                }
+                return (long) chunks.size() * MIB > capacityBytes * 0.95;
+            });
+
+            mount.syncFileSystem();
+            assertThat(Files.getFileStore(mount.getPath()).getUsableSpace()).isGreaterThan(180 * MIB);
+            driver.verifyChunks(store, chunks);
+        }
     }
 
     @Test
@@ -365,6 +426,10 @@ class NativeSegmentFilesTest {
             freeChunks(store, freed);
             freed.clear();
             chunks.addAll(driver.writeChunks(store, 8, MIB));
+            if (Files.getFileStore(root).type().equals("xfs")) {
+                // It frees what it has allocated ahead just after a segment's last write.
+                await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(root) < 17 * MIB);
+            }
             assertThat(TestMount.measureDiskUsage(root)).isLessThan(17 * MIB);
         }
         driver.verifyChunks(store, chunks);
