@@ -29,6 +29,11 @@ abstract class BufferHolder {
     /** Returns the bytes that {@link #evictBuffers} would give up. Hold the memory's lock. */
     abstract int getHeldBytes();
 
+    /** Returns whether the stream exceeds its share only for its next call. Hold the memory's lock. */
+    boolean isAwaitingTurn() {
+        return false;
+    }
+
     /** Returns false if a wait for a buffer should end without one. */
     boolean needsBuffer() {
         return true;

@@ -140,7 +140,8 @@ final class ClientMemory {
      * The buffers of unanswered requests cannot be evicted. So that sessions whose node is stalled cannot take all of the
      * memory, its last part goes only to sessions that have little of it.
      */
-    private @Nullable TransferBuffer allocatePrivateBuffer(NodeSession session, int pageCount) {
+    @Nullable
+    TransferBuffer allocatePrivateBuffer(NodeSession session, int pageCount) {
         int bytes = pageCount * Segment.PAGE_BYTES;
         int guaranteedBytes = Math.max(Segment.PAGE_BYTES, getReserveBytes() / 2 / Math.max(1, sessionCount));
         if (getFreePrivateBytes() - bytes < getReserveBytes() && session.privateBytes + bytes > guaranteedBytes) {
@@ -210,7 +211,9 @@ final class ClientMemory {
             return false;
         }
         BufferHolder holder = holders.get(random.nextInt(holders.size()));
-        return holder.getHeldBytes() > Math.max(256 << 10, 4 * getShareBytes(0)) && evictHolder(holder);
+        return holder.getHeldBytes() > Math.max(256 << 10, 4 * getShareBytes(0))
+                && !holder.isAwaitingTurn()
+                && evictHolder(holder);
     }
 
     /** Reserves room for a shared segment. A quarter of the limit stays available to all sessions. */

@@ -24,6 +24,7 @@ final class NodeInputStream {
             throws IOException {
         lock.lock();
         try {
+            pipeline.startCall(length);
             for (int copiedBytes = 0; copiedBytes < length; ) {
                 ByteBuffer block = pipeline.awaitBlock(position + copiedBytes, length - copiedBytes);
                 int count = Math.min(length - copiedBytes, block.remaining());
@@ -41,6 +42,8 @@ final class NodeInputStream {
             }
             if (position + length == fileLength) {
                 pipeline.releaseResources();
+            } else {
+                pipeline.finishCall(position + length);
             }
         } finally {
             lock.unlock();

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,11 @@ final class ReadPipeline extends BufferHolder {
     private static final int PAGE_BYTES = Segment.PAGE_BYTES;
     private static final int INITIAL_READ_AHEAD_BYTES = 1 << 20;
     private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
+    /** A stream that has been read ahead for a long call is expected to make it within this time. */
+    private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final int MAX_READ_BYTES = 512 << 10;
+    private static final int MIN_SPLIT_TARGET_BYTES = 96 << 10;
 
     private final CRC32 crc = new CRC32();
     private final long endOffset;
@@ -26,7 +31,13 @@ final class ReadPipeline extends BufferHolder {
     private final Deque<ReadRequest> reads = new ArrayDeque<>(4);
 
     private int heldBytes;
+    private int shareBytes;
+
+    /** The length of the recent calls, and where the last one that needed a range ends. */
     private int lastCallBytes;
+
+    private long callEndPosition;
+    private long callReadAheadNanos = System.nanoTime() - TURN_NANOS;
 
     /** Where the current run of sequential access began, and where the range that it last used begins and ends. */
     private long runStartOffset;
@@ -39,6 +50,7 @@ final class ReadPipeline extends BufferHolder {
 
     private ByteBuffer view = NO_BYTES;
     private long verifiedOffset = -1;
+    private int currentCallBytes;
 
     /** Hold the memory's lock. */
     ReadPipeline(NodeFile file) {
@@ -50,6 +62,11 @@ final class ReadPipeline extends BufferHolder {
         }
     }
 
+    /** Call it before a read of {@code length} bytes. */
+    void startCall(int length) {
+        currentCallBytes = length;
+    }
+
     /**
      * Returns the verified bytes from {@code position}, which is before the end, to the end of their block. The result is
      * valid until the stream's lock is released. The caller has {@code callBytes} left to read.
@@ -59,7 +76,7 @@ final class ReadPipeline extends BufferHolder {
         boolean mismatch = false;
         while (blockOffset != verifiedOffset) {
             if (current == null || !current.containsOffset(blockOffset)) {
-                awaitRange(blockOffset, BlockFormat.toOffset(position + callBytes), callBytes, mismatch);
+                awaitRange(blockOffset, position + callBytes, mismatch);
             }
             if (!verifyBlock(requireNonNull(current), blockOffset)) {
                 boolean repeated = (current.flags & FrameHeader.VERIFY) != 0;
@@ -81,26 +98,78 @@ final class ReadPipeline extends BufferHolder {
             return true;
         }
         int targetBytes = computeTargetBytes();
+        int callBytes = runEndOffset == 0 ? session.firstCallBytes : lastCallBytes;
         int rangeBytes = computeRangeBytes(targetBytes);
-        int aheadBytes = Math.max(
-                Math.max(rangeBytes, targetBytes - rangeBytes),
-                runEndOffset == 0 ? session.firstCallBytes : Math.min(lastCallBytes, MAX_READ_BYTES) & -PAGE_BYTES);
+        long limitOffset = runEndOffset + Math.max(rangeBytes, targetBytes - rangeBytes);
+        boolean byCall = isLongCall(callBytes, targetBytes);
+        if (byCall) {
+            limitOffset =
+                    Math.min(BlockFormat.toOffset(callEndPosition + callBytes), runEndOffset + MAX_READ_AHEAD_BYTES);
+            callReadAheadNanos = System.nanoTime();
+        }
         // Each run that a merge has yet to open will need a page.
         long maxReadBytes = memory.limitBytes * 3L / 4
                 - Math.min(memory.limitBytes / 4, (long) session.unreadFileCount * PAGE_BYTES);
         for (long offset = getNextOffset(runEndOffset);
-                offset < endOffset && offset - runEndOffset < aheadBytes;
+                offset < Math.min(endOffset, limitOffset);
                 offset = getNextOffset(offset)) {
-            if (memory.readBytes + rangeBytes > maxReadBytes || !trySubmitRead(offset, rangeBytes, 0)) {
+            int bytes = byCall ? (int) Math.min(MAX_READ_BYTES, limitOffset - offset) : rangeBytes;
+            if (memory.readBytes + bytes > maxReadBytes || !trySubmitRead(offset, bytes, 0)) {
                 return false;
             }
         }
         return true;
     }
 
+    /**
+     * Gives up a range that exceeds the stream's share and that a call has read up to its last block, which moves to a
+     * page of its own. The memory then serves the stream whose turn comes next.
+     */
+    void finishCall(long position) {
+        ReadRequest read = current;
+        if (read == null || read.length <= Math.max(PAGE_BYTES, shareBytes)) {
+            return;
+        }
+        long blockOffset = position / BlockFormat.PAYLOAD_BYTES * BlockFormat.BLOCK_BYTES;
+        int remainingBytes = (int) Math.max(0, read.getEndOffset() - blockOffset);
+        if (remainingBytes > PAGE_BYTES || !isLongCall(lastCallBytes, shareBytes)) {
+            return;
+        }
+        memory.lock.lock();
+        try {
+            TransferBuffer page = remainingBytes == 0 ? null : memory.allocatePrivateBuffer(session, 1);
+            if (page != null) {
+                view.limit(read.length).position(read.length - remainingBytes);
+                page.createView(remainingBytes).put(view);
+            }
+            if (page != null || remainingBytes == 0) {
+                discardReads(read.getEndOffset());
+            }
+            if (page != null) {
+                ReadRequest rest = createRead(blockOffset, remainingBytes, page, read.flags);
+                rest.complete = true;
+                reads.addFirst(rest);
+            }
+            session.readAhead.submitReads();
+            connection.sendBatch();
+        } finally {
+            memory.lock.unlock();
+        }
+    }
+
+    /** Such a call is read ahead exactly, so that the stream holds little afterwards. */
+    private static boolean isLongCall(int callBytes, int targetBytes) {
+        return callBytes > Math.max(PAGE_BYTES, targetBytes / 2);
+    }
+
     @Override
     int getHeldBytes() {
         return heldBytes;
+    }
+
+    @Override
+    boolean isAwaitingTurn() {
+        return System.nanoTime() - callReadAheadNanos < TURN_NANOS;
     }
 
     @Override
@@ -114,15 +183,16 @@ final class ReadPipeline extends BufferHolder {
         }
     }
 
-    /** Makes the range at {@code blockOffset} the current one. The call ends at {@code callEndOffset}. */
-    private void awaitRange(long blockOffset, long callEndOffset, int callBytes, boolean verify) throws IOException {
+    /** Makes the range at {@code blockOffset} the current one. The call ends at {@code endPosition}. */
+    private void awaitRange(long blockOffset, long endPosition, boolean verify) throws IOException {
+        long callEndOffset = BlockFormat.toOffset(endPosition);
         memory.lock.lock();
         try {
             memory.addHolder(this);
-            session.firstCallBytes =
-                    blockOffset == 0 ? (int) Math.min(callEndOffset, MAX_READ_BYTES) : session.firstCallBytes;
-            lastCallBytes =
-                    blockOffset == runEndOffset ? Math.max(callBytes, lastCallBytes - lastCallBytes / 16) : callBytes;
+            session.firstCallBytes = blockOffset == 0 ? currentCallBytes : session.firstCallBytes;
+            lastCallBytes = currentCallBytes;
+            callEndPosition = endPosition;
+            shareBytes = memory.getShareBytes(session.unreadFileCount);
             while (true) {
                 file.checkUsable();
                 discardReads(blockOffset);
@@ -163,9 +233,9 @@ final class ReadPipeline extends BufferHolder {
         int flags =
                 verify ? FrameHeader.VERIFY : blockOffset == runStartOffset && blockOffset > 0 ? FrameHeader.RANDOM : 0;
         int targetBytes = computeTargetBytes();
-        long bytes = flags == 0
+        long bytes = flags == 0 && !isLongCall(lastCallBytes, targetBytes)
                 ? computeRangeBytes(targetBytes)
-                : Math.min(callEndOffset - blockOffset, Math.max(PAGE_BYTES, memory.getShareBytes(0)));
+                : Math.min(callEndOffset - blockOffset, MAX_READ_BYTES);
         TransferBuffer buffer =
                 requireNonNull(memory.awaitBuffer(this, session.readPool, limitLength(blockOffset, bytes)));
         ReadRequest read = addRead(blockOffset, limitLength(blockOffset, buffer.getCapacity()), buffer, flags);
@@ -176,12 +246,15 @@ final class ReadPipeline extends BufferHolder {
     /** Requests the rest of the call, and read-ahead for this and other streams if the access is sequential. */
     private void submitFollowingReads(ReadRequest first, long callEndOffset) {
         if (runEndOffset < endOffset && (first.flags & FrameHeader.VERIFY) == 0) {
-            int rangeBytes = computeRangeBytes(Math.max(computeTargetBytes(), memory.getShareBytes(0)));
-            long limitOffset = Math.min(callEndOffset, runOffset + INITIAL_READ_AHEAD_BYTES);
-            long offset = getNextOffset(0);
-            while (offset < limitOffset
-                    && trySubmitRead(offset, (int) Math.min(rangeBytes, limitOffset - offset), first.flags)) {
-                offset = getNextOffset(0);
+            int targetBytes = computeTargetBytes();
+            boolean byCall = first.flags != 0 || isLongCall(lastCallBytes, targetBytes);
+            long limitOffset = Math.min(callEndOffset, runOffset + MAX_READ_AHEAD_BYTES / 2);
+            for (long offset = getNextOffset(0); offset < limitOffset; offset = getNextOffset(0)) {
+                int bytes =
+                        byCall ? (int) Math.min(MAX_READ_BYTES, limitOffset - offset) : computeRangeBytes(targetBytes);
+                if (!trySubmitRead(offset, bytes, first.flags)) {
+                    break;
+                }
             }
             if (first.flags == 0) {
                 session.readAhead.addReader(this);
@@ -207,7 +280,9 @@ final class ReadPipeline extends BufferHolder {
     }
 
     private static int computeRangeBytes(int targetBytes) {
-        return Math.max(PAGE_BYTES, Integer.highestOneBit(Math.min(MAX_READ_BYTES, targetBytes / 3 * 2)));
+        // A short range costs more for its request than for its bytes. The next one is then read ahead only in turn.
+        int bytes = targetBytes < MIN_SPLIT_TARGET_BYTES ? targetBytes / 4 * 5 : targetBytes / 3 * 2;
+        return Math.max(PAGE_BYTES, Integer.highestOneBit(Math.min(MAX_READ_BYTES, bytes)));
     }
 
     /** Rounds {@code bytes} up to blocks, and ends the range within the file and within one of the node's chunks. */
@@ -230,13 +305,18 @@ final class ReadPipeline extends BufferHolder {
     }
 
     private ReadRequest addRead(long offset, int length, TransferBuffer buffer, int flags) {
+        ReadRequest read = createRead(offset, length, buffer, flags);
+        reads.addLast(read);
+        return read;
+    }
+
+    private ReadRequest createRead(long offset, int length, TransferBuffer buffer, int flags) {
         ReadRequest read = new ReadRequest(memory);
         read.flags = flags;
         read.fileId = file.id;
         read.offset = offset;
         read.length = length;
         read.buffer = buffer;
-        reads.addLast(read);
         heldBytes += buffer.getCapacity();
         memory.readBytes += buffer.getCapacity();
         return read;

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,41 @@ class ClientMemoryTest extends SharedClusterTest {
         }
         double amplification = (owner.getMetric("READ_BYTES_TOTAL") - startBytes) / (50_000.0 * callBytes);
         assertThat(amplification).isBetween(1.0, 1.02);
+    }
+
+    /** The calls are longer than a stream's share. */
+    @ParameterizedTest
+    @CsvSource({"40, 1048576", "2000, 32768"})
+    void readsAheadForLongCallsOfWideMerge(int runCount, int callBytes) throws IOException {
+        int callCount = 3;
+        List<SpillFile> files = new ArrayList<>();
+        for (int seed = 0; seed < runCount; seed++) {
+            files.add(TestFiles.writeFile(session, seed, (long) callCount * callBytes));
+        }
+        long startBytes = owner.getMetric("READ_BYTES_TOTAL");
+        List<SpillInputStream> inputs = new ArrayList<>();
+        for (SpillFile file : files) {
+            inputs.add(file.openInputStream());
+        }
+        byte[] bytes = new byte[callBytes];
+        for (int call = 0; call < callCount * runCount; call++) {
+            int seed = call % runCount;
+            if (call == runCount + runCount / 2) {
+                // The next calls need no node.
+                await().until(() ->
+                        owner.getMetric("READ_BYTES_TOTAL") - startBytes > runCount * 3L / 2 * callBytes + 16 * MIB);
+                session.getStatistics();
+                owner.pause();
+            } else if (call == runCount + runCount / 2 + 8) {
+                owner.resume();
+            }
+            assertThat(inputs.get(seed).read(bytes)).isEqualTo(callBytes);
+            assertThat(Arrays.mismatch(
+                            bytes, TestFiles.generateBytes(seed, (long) (call / runCount) * callBytes, callBytes)))
+                    .isEqualTo(-1);
+        }
+        assertThat((owner.getMetric("READ_BYTES_TOTAL") - startBytes) / ((double) callCount * runCount * callBytes))
+                .isBetween(1.0, 1.02);
     }
 
     @Test
