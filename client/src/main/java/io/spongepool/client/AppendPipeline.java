@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills one file's buffers with checksummed blocks and sends them as appends. Hold the stream's lock for every call. */
 final class AppendPipeline extends BufferHolder {
-    private static final int INITIAL_BUFFER_BYTES = 64 << 10;
 
     private static final int MIN_SOURCE_CRC_BYTES = 512;
 
@@ -199,9 +198,7 @@ final class AppendPipeline extends BufferHolder {
             int chunkBytes =
                     ProtocolLimits.MAX_TRANSFER_BYTES - (int) (bufferOffset % ProtocolLimits.MAX_TRANSFER_BYTES);
             TransferBuffer next = memory.awaitBuffer(
-                    this,
-                    session.appendPool,
-                    Math.min(chunkBytes, chooseBufferBytes(file.startPosition + bufferOffset, shareBytes, callBytes)));
+                    this, session.appendPool, Math.min(chunkBytes, chooseBufferBytes(shareBytes, callBytes)));
             if (next != null) {
                 setBuffer(next, Math.min(chunkBytes, next.getCapacity() - blockIndex));
             }
@@ -210,11 +207,11 @@ final class AppendPipeline extends BufferHolder {
         }
     }
 
-    private static int chooseBufferBytes(long preferredBytes, int shareBytes, int callBytes) {
-        long bytes = Math.min(Math.max(INITIAL_BUFFER_BYTES, preferredBytes), shareBytes);
+    /** Even the first buffer is as long as possible: a short file is then one append, whose staging slot fits it. */
+    private static int chooseBufferBytes(int shareBytes, int callBytes) {
         // A buffer that this call fills is not held between calls, so it may exceed the share.
-        bytes = Math.min(ProtocolLimits.MAX_TRANSFER_BYTES, Math.max(bytes, callBytes));
-        return Math.max(BlockFormat.BLOCK_BYTES, Integer.highestOneBit((int) bytes));
+        int bytes = Math.min(ProtocolLimits.MAX_TRANSFER_BYTES, Math.max(shareBytes, callBytes));
+        return Math.max(BlockFormat.BLOCK_BYTES, Integer.highestOneBit(bytes));
     }
 
     private void setBuffer(TransferBuffer next, int length) {
