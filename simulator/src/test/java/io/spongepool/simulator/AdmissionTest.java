@@ -107,19 +107,21 @@ class AdmissionTest {
     }
 
     private void sendPut(long sequence, PutTarget target, boolean corrupt) {
+        network.send(owner, "holder", createPut(owner, sequence, target, corrupt));
+    }
+
+    static PeerMessage.Put createPut(SimulatedNode owner, long sequence, PutTarget target, boolean corrupt) {
         Content content = Content.ofSource(SimulatedCodec.KEYSTREAM_FLAG + sequence, 0, CHUNK_BYTES);
-        network.send(
-                owner,
-                "holder",
-                new PeerMessage.Put(
-                        sequence,
-                        1,
-                        sequence,
-                        target,
-                        45_000,
-                        content.computeChecksum() + (corrupt ? 1 : 0),
-                        0,
-                        PRIORITY,
-                        owner.process.createPayload(content)));
+        return new PeerMessage.Put(
+                sequence,
+                1,
+                sequence,
+                target,
+                45_000,
+                content.computeChecksum() + (corrupt ? 1 : 0),
+                0,
+                PRIORITY,
+                owner.process.createPayload(content),
+                true);
     }
 }

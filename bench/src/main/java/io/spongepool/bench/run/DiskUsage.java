@@ -9,6 +9,7 @@ import io.spongepool.bench.testbed.DiskCounters;
 import io.spongepool.bench.testbed.EmulatedDisk;
 import io.spongepool.bench.testbed.Testbed;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class DiskUsage {
     private final Cleanup jobProcesses;
     private boolean ended;
     private final Map<EmulatedDisk, DiskJob> jobs = new ConcurrentHashMap<>();
+    private final List<WriterJob> writerJobs = new ArrayList<>();
     private final Map<EmulatedDisk, DiskCounters> initialCounters = new HashMap<>();
 
     /** For each running job, the start of the interval in which its lost time counts. */
@@ -39,6 +41,11 @@ final class DiskUsage {
                         disk, new DiskJob(disk, node, node.scanRate() > 0 ? testbed.admitProcess(node, 0) : List.of()));
             }
         });
+        for (NodeSpec node : testbed.nodes) {
+            if (node.hasWriterJob() && !testbed.getEmulatedDisks(node).isEmpty()) {
+                writerJobs.add(new WriterJob(testbed.getEmulatedDisks(node).get(0), testbed.scenario.writebackDelay()));
+            }
+        }
         if (!testbed.scenario.delaysDiskJobs()) {
             startJobs();
         }
@@ -60,6 +67,7 @@ final class DiskUsage {
             initialCounters.put(disk, start.counters());
             jobStarts.replace(disk, start);
         }
+        writerJobs.forEach(WriterJob::startRounds);
     }
 
     /** Records the results, stops the jobs and removes the disks' delays. Later calls do nothing. */
@@ -68,7 +76,9 @@ final class DiskUsage {
             return;
         }
         ended = true;
+        writerJobs.forEach(WriterJob::requestStop);
         recordResults(recorder);
+        writerJobs.forEach(job -> job.recordResults(recorder));
         jobProcesses.close();
         for (EmulatedDisk disk : testbed.listEmulatedDisks()) {
             disk.scaleServiceTime(0);

@@ -4,8 +4,10 @@ import io.spongepool.bench.scenario.FaultSpec;
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.task.OwnTaskMain.Progress;
 import io.spongepool.bench.testbed.Concurrency;
+import io.spongepool.bench.testbed.EmulatedDisk;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +22,7 @@ final class ReclaimMeter {
     /** The shortest phase of an own task before the first reclaim and after the last. */
     private static final long MIN_REFERENCE_MILLIS = 2000;
 
+    private final Testbed testbed;
     private final SpongepoolDeployment deployment;
     private final RunRecorder recorder;
     private final Map<NodeSpec, OwnTask> ownTasks = new ConcurrentHashMap<>();
@@ -27,6 +30,7 @@ final class ReclaimMeter {
     /** Starts the lenders' own tasks. */
     ReclaimMeter(Testbed testbed, SpongepoolDeployment deployment, RunRecorder recorder)
             throws IOException, InterruptedException {
+        this.testbed = testbed;
         this.deployment = deployment;
         this.recorder = recorder;
         Concurrency.runConcurrently(
@@ -53,6 +57,7 @@ final class ReclaimMeter {
         recorder.recordSecondsSince("reclaim_first_release_seconds", startNanos);
         waitUntilBelow(node, "RECLAIM_REMAINING_BYTES", 1, startNanos, 100);
         recorder.recordSecondsSince("reclaim_seconds", startNanos);
+        recorder.recordMaximum("reclaim_final_cached_bytes", (double) measureCachedBytes(spec));
         endOwnTaskPhase(spec);
         recorder.recordMaximum(
                 "reclaim_node_cores",
@@ -76,6 +81,19 @@ final class ReclaimMeter {
                 .toList();
         slowdowns.forEach(slowdown -> recorder.recordMaximum(name, slowdown));
         recorder.recordMean(name + "_mean", slowdowns.stream().mapToDouble(Double::doubleValue));
+    }
+
+    /** Returns the kernel's count for the chunk files. One that is deleted meanwhile has no pages. */
+    private long measureCachedBytes(NodeSpec node) throws IOException {
+        long bytes = 0;
+        for (EmulatedDisk disk : testbed.getEmulatedDisks(node)) {
+            String script = "find \"$0\" -name 'chunks-*' -exec fincore -bno RES {} + 2>/dev/null; true";
+            bytes += Commands.runCommand("sh", "-c", script, disk.getDirectory())
+                    .lines()
+                    .mapToLong(line -> Long.parseLong(line.strip()))
+                    .sum();
+        }
+        return bytes;
     }
 
     private void endOwnTaskPhase(NodeSpec node) throws IOException {

@@ -12,6 +12,7 @@ import java.util.function.ToLongFunction;
  * @param linkRate bytes per second, or 0 for no limit
  * @param diskJobReaderCount the readers of another job on its first disk
  * @param scanRate the rate at which that job reads through the page cache, or 0 if it reads directly and without pause
+ * @param hasWriterJob whether another job syncs and writes files on its first disk
  */
 public record NodeSpec(
         int index,
@@ -24,7 +25,8 @@ public record NodeSpec(
         int diskCount,
         DiskSpec disk,
         int diskJobReaderCount,
-        long scanRate) {
+        long scanRate,
+        boolean hasWriterJob) {
     /** The default group of tasks, and the group on which an engine job runs. */
     public static final String OWNER_GROUP = "owners";
 
@@ -90,7 +92,8 @@ public record NodeSpec(
                         diskCount,
                         disk.readAheadBytes() == AUTOMATIC_READ_AHEAD ? disk.chooseReadAhead(availableBytes) : disk,
                         diskJob ? readerCount : 0,
-                        scanRate));
+                        scanRate,
+                        properties.getFlag(prefix + "writer-job", false)));
             }
         }
         if (nodes.isEmpty()) {

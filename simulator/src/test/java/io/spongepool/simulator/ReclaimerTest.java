@@ -1,0 +1,105 @@
+package io.spongepool.simulator;
+
+import static io.spongepool.core.common.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.PeerMessage.PutTarget;
+import io.spongepool.core.status.HolderState;
+import io.spongepool.core.status.Metric;
+import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.NodeParameters;
+import io.spongepool.simulator.model.SimulatedNetwork;
+import io.spongepool.simulator.model.SimulatedNode;
+import io.spongepool.simulator.model.SimulatedNode.Hardware;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes the limits of a holder that has 12 chunks and 4 clean copies in memory. Sizes are in chunks. */
+class ReclaimerTest {
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final NodeParameters SETTINGS = new NodeParameters(
+            List.of(), CHUNK_BYTES, 8, 64, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, 1L << 30);
+
+    private final EventQueue queue = new EventQueue(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(queue);
+    private final SimulatedNode owner =
+            new SimulatedNode(queue, network, new NodeInfo("owner", "m0", "r0"), SETTINGS, new Hardware(0, 0, 1));
+    private final SimulatedNode holder = new SimulatedNode(
+            queue,
+            network,
+            new NodeInfo("holder", "m1", "r0"),
+            SETTINGS,
+            new Hardware(99L * CHUNK_BYTES, 99L * CHUNK_BYTES, 99L * CHUNK_BYTES, 16L * CHUNK_BYTES));
+    private final Set<Long> requestedMoves = new HashSet<>();
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        a limit above the lent memory | 99 | 20 | false | false | 12 | 4 | 0  | ACTIVE
+        clean copies go first         | 99 | 13 | false | false | 12 | 1 | 0  | ACTIVE
+        then chunks go to disk        | 99 | 5  | false | false | 5  | 0 | 0  | ACTIVE
+        a full reclaim                | 99 | 0  | false | false | 0  | 0 | 0  | ACTIVE
+        the pool limit applies too    | 7  | 20 | false | false | 7  | 0 | 0  | ACTIVE
+        a limit outlives the process  | 99 | 5  | false | true  | 5  | 0 | 0  | ACTIVE
+        a drain asks for all moves    | 99 | 20 | true  | false | 0  | 0 | 12 | DRAINING
+        """)
+    void returnsMemory(
+            String name,
+            long poolLimit,
+            long lendLimit,
+            boolean drains,
+            boolean restarts,
+            long expectedChunkCount,
+            long expectedCleanCopyCount,
+            int expectedMoveCount,
+            HolderState expectedState) {
+        fillHolder();
+
+        holder.execute(core -> {
+            core.getAdminService().setPoolLimits(poolLimit * CHUNK_BYTES, 99L * CHUNK_BYTES);
+            core.getAdminService().setLendLimit(lendLimit * CHUNK_BYTES);
+            if (drains) {
+                core.getAdminService().drain();
+            }
+        });
+        queue.runFor(SECOND / 100);
+        assertThat(holder.getStatus().summary().state() == HolderState.RECLAIMING)
+                .isEqualTo(expectedChunkCount < 12 && !drains);
+        if (restarts) {
+            holder.kill();
+            holder.start();
+        }
+        queue.runFor(5 * SECOND);
+
+        assertThat(holder.getStatus().get(Metric.LENT_RESIDENT_BYTES))
+                .as(name)
+                .isEqualTo((expectedChunkCount + expectedCleanCopyCount) * CHUNK_BYTES);
+        assertThat(holder.getStatus().get(Metric.CLEAN_COPY_BYTES)).isEqualTo(expectedCleanCopyCount * CHUNK_BYTES);
+        assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isEqualTo(12);
+        assertThat(requestedMoves).hasSize(expectedMoveCount);
+        assertThat(holder.getStatus().summary().state()).isEqualTo(expectedState);
+    }
+
+    private void fillHolder() {
+        network.interceptor = (receiver, message, delivery) -> {
+            if (message instanceof PeerMessage.Evict evict) {
+                requestedMoves.addAll(evict.sequences());
+            } else if (!(message instanceof PeerMessage.PutReply)) {
+                delivery.run();
+            }
+        };
+        owner.start();
+        holder.start();
+        queue.runFor(SECOND);
+        for (long sequence = 0; sequence < 16; sequence++) {
+            PutTarget target = sequence < 12 ? PutTarget.MEMORY : PutTarget.CLEAN_COPY;
+            network.send(owner, "holder", AdmissionTest.createPut(owner, sequence, target, false));
+        }
+        queue.runFor(SECOND / 100);
+    }
+}
