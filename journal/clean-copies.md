@@ -54,3 +54,14 @@ more on each lender. Later runs without that error were as fast; see pool-memory
 
 At half the rates, where CPU is ample, the real cluster is 1.55 times as slow as the simulator. Seeks account for a factor of
 1.23, and more reads for 1.17: tasks finish closer together, so less memory is used twice.
+
+## Later findings
+
+- **Stripe members on a holder's disk get copies too.** With staggered arrivals, the disks of finished owners take many
+  of the bytes: 17.2 s against 21.0 s in the simulator.
+- **One lost copy made the disk read 3.7 MiB**, most of which had copies. With 160 MiB of copies missing, the owners read 680
+  MiB and calls took up to 4 s. Such a chunk is now read alone, unless the two before it were lost too.
+- **A slow holder no longer costs the copy.** The disk read races it. Under CPU load, 6% of the copies had gone unread.
+- **Other jobs' scans took nearly all copies**, because `MADV_FREE` pages age like pages that were read once. In a cgroup of
+  400 MB, none of 100 MB survived a scan of 1 GB, also if they were read once after the advice. All survived if they were read
+  after every 50 MB. Holders on contended disks now do that in their residency pass: reduced `scan-peak` went from 121 to 82 s.

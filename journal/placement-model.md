@@ -1,4 +1,4 @@
-# One rule for the local and the remote path
+# One comparison of costs
 
 This replaces the rules in tier-overflow.md.
 
@@ -7,25 +7,46 @@ This replaces the rules in tier-overflow.md.
 `TierPolicy` and `DestinationSelector` each chose a tier, by ratios that had been tuned one scenario at a time. They ignored
 reading back, which at the peak is half of the time, and they excluded every disk that another job used.
 
-## Model
+## First model
 
 A task writes S bytes, x of them to its own disk at rate d and the rest to holders at rate r. Its merge reads both at once:
 
     T = (S - x) / r + max(x / d, (S - x) / link)
 
 While the second term of the maximum is the larger, a local byte costs nothing. After that it saves 1/r and costs 1/d, so it
-pays only if d > r. The same holds with the paths exchanged. `PlacementPlanner` applies this to the measured rates and to the
-session's bytes by tier. Two constants remain, both to spare disks: an idle local disk supplements remote memory only if it
-adds an eighth, and it goes first only if it is four times as fast as the link.
+pays only if d > r. cb174c9 applied this as boolean rules, which had three faults:
 
-Among holders, a put waits for the backlog over the disk's rate, and a put to disk counts 200 ms more for its later read.
-Other jobs' I/O shows as a lower rate and a longer queue. A holder declares its disks busy only for its own tasks or a reclaim.
+- A chunk got a clean copy only once the own disk was the last to finish reading. At the peak the bytes without one took
+  disk time that other tasks were waiting for.
+- A contended local disk always lost to remote memory, even behind a link of an eighth of its rate (`shapes` seed 9206).
+- `PlacementState`, `DestinationSelector` and `HolderChooser` then chose the tier again.
+
+## Costs
+
+Each choice now has a cost for each byte: the wait for its path, the growth of the maximum above, and a price for disk time.
+
+- **The price of an idle disk is 0.1.** Between 0.06 and 0.13, a disk of an eighth of the link's rate supplements a full
+  link, and a slow writer spares it.
+- **The price of a busy disk is 0.5**, also for the own disk while the holders are congested, since it could serve others.
+  It applies only if the link is over twice as fast as the disk. Otherwise sparing the disk slows the task.
+- **A link below two thirds of the disks' rate counts as slower still.** The model had a 100 Mbit/s link carry a fifth of a
+  merge beside a fast disk, with no slack for 140 KiB of prefetch for each run.
+- **Holders have one cost too**: their congestion, plus 30 points for a later read from disk. The draw is among those within
+  20 points of the lowest. That replaces the separate choices of immediate memory and of queues.
+
+| | cb174c9 | Costs | With the last two rules for slow links |
+|---|---|---|---|
+| Simulated `peak`, equal shares | 34.1 s | 29.6 s | |
+| `shapes` 9205: slowest tasks; worst task | Worst 0.09x | 0.81x; 0.02x | 0.84x; 0.36x (70 ms against 20) |
+| `shapes` 9206 | 0.5x | 1.10x; 0.72x | 1.21x; 0.80x |
+
+One run each. In 9205 everything fits in local memory, so placement has little left to decide: the node may keep fewer
+unwritten bytes than a local file, and 4 KiB reads pass through it. In 9206 two tasks share a disk, and the earlier one
+gains what the later one loses.
 
 ## Not done
 
-- The choice between the paths and the choice of a holder are still two functions; only the first is pure.
-- No placement keeps consecutive stripes on the same holders, so reading ahead on a holder's disk fetches chunks that are far
-  apart in the file.
-- Chunks are not stored compressed, so `peak-text` is no faster than `peak`.
-
-The measurements are in pool-memory.md and clean-copies.md; the planner was not timed apart from the new pool.
+- The constants are not halved. Choosing paths and holders has 6 where it had 5, and the order adds 2. The working set's 11
+  and those of timeouts are unchanged.
+- No placement keeps consecutive stripes on the same holders.
+- Nothing moves a waiting task's chunks from its disk to memory that has become free.

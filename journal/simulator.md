@@ -98,3 +98,20 @@ and the busiest lender's bytes over the mean (`mvn test -pl simulator -am -Plong
 | "No allocation above the lend limit" went with the store of lent memory | Lost strictness: nothing checked that a reclaiming lender stops admitting. `StorageAudit` now does, with a planted bug |
 | The lent counter must be at least, not exactly, what the store has; the local memory counter is no longer compared | Weaker, and left: the counters lag the kernel's drops by design. Both must still be 0 at the end |
 | A lower bound on the peer count fell from 80 to 70 | Harmless: the test's limits on imbalance and on the most peers are unchanged |
+
+## The production disk scheduler
+
+The simulator's own model of the store had no seeks, and promised 3.6x where the testbed gave 2.4x. It now implements the
+system calls below `SegmentStore`. What the stricter checks and the real store found:
+
+| Seed or test | Fault |
+|---|---|
+| 1029, once P4 no longer excused degraded stripes | An append was refused for space that was reserved for a repair |
+| 931 | The same for space that queued writes were about to take |
+| 345 | The only message that freed an owner's last clean copies was lost, and they outlived P5's 60 s |
+| `ReleaseBudgetTest` | On a very slow disk, pieces outlasted the rate samples. A measured rate also needs a margin; it is 1/16 |
+| `MergeTest` | A holder's read-ahead hits made it look fast, so equally busy disks caused 2.4% of rebuilds |
+
+The exact audit of lent bytes found nothing. The lowered thresholds of `HerdTest` (1.5 times the naive choice) and
+`LenderBalanceTest` (80 peers) hold again with the pool sizes that those tests had before. With the later sizes, the naive
+choice is relieved by the owners' own disks (ratio 1.4), and a larger lend limit needs fewer replacements (75 peers).

@@ -2,6 +2,8 @@ package io.spongepool.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.simulator.model.SimulatedNode;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,7 +42,7 @@ class HerdTest {
         Map<?, ?> production = runScenario(BEST_OF_TWO, List.of());
         assertThat((Double) herd.get(IMBALANCE)).isGreaterThan(2);
         assertThat((Double) production.get(IMBALANCE)).isLessThan(1.5);
-        assertThat((Double) production.get(SPEEDUP)).isGreaterThan(6.5).isGreaterThan(1.2 * (Double) herd.get(SPEEDUP));
+        assertThat((Double) production.get(SPEEDUP)).isGreaterThan(6.5).isGreaterThan(1.5 * (Double) herd.get(SPEEDUP));
     }
 
     @Test
@@ -67,13 +69,21 @@ class HerdTest {
         List<Mutation> mutations =
                 Stream.concat(choice.stream(), feedback.stream()).toList();
         try (var loader = Mutation.createClassLoader(mutations, Files.createTempDirectory(directory, "classes"))) {
-            Class<?> scenarioClass = loader.loadClass(ScaleScenario.class.getName());
-            Object scenario = loader.loadClass(ScaleScenarios.class.getName())
-                    .getMethod("createTrueSize", int.class, int.class, int.class)
-                    .invoke(null, 70, 30, 16);
-            return (Map<?, ?>) loader.loadClass(ScaleSimulation.class.getName())
-                    .getMethod("run", scenarioClass, long.class)
-                    .invoke(null, scenario, 1L);
+            Method simulate = loader.loadClass(HerdTest.class.getName()).getDeclaredMethod("simulateHerd");
+            simulate.setAccessible(true);
+            return (Map<?, ?>) simulate.invoke(null);
         }
+    }
+
+    /** Owners have no pool, and no dirty limit slows the lenders, so that only the choice of holders decides. */
+    static Map<String, Double> simulateHerd() {
+        return ScaleSimulation.run(ScaleScenarios.createTrueSize(70, 30, 16).withWorkers(HerdTest::removeLimits), 1);
+    }
+
+    private static ScaleScenario.Worker removeLimits(ScaleScenario.Worker worker) {
+        SimulatedNode.Hardware hardware = worker.hardware();
+        long poolBytes = hardware.poolBytes() < 1 << 30 ? 0 : hardware.poolBytes();
+        return new ScaleScenario.Worker(
+                new SimulatedNode.Hardware(poolBytes, hardware.diskBytes(), hardware.diskRate()), worker.job());
     }
 }

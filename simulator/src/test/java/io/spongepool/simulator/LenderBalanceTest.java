@@ -2,6 +2,7 @@ package io.spongepool.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.simulator.model.SimulatedNode;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -14,11 +15,20 @@ class LenderBalanceTest {
 
     @Test
     void spreadsLargeSpillBeyondWorkingSetWithinRack() {
-        Map<String, Double> figures = ScaleSimulation.run(ScaleScenarios.createSkewed(200, 1), 1);
+        // The number of replaced holders depends on their pool size.
+        ScaleScenario scenario = ScaleScenarios.createSkewed(200, 1)
+                .withWorkers(worker -> new ScaleScenario.Worker(
+                        new SimulatedNode.Hardware(
+                                Math.min(worker.hardware().poolBytes(), 128L << 20),
+                                worker.hardware().dirtyBytes(),
+                                worker.hardware().diskBytes(),
+                                worker.hardware().diskRate()),
+                        worker.job()));
+        Map<String, Double> figures = ScaleSimulation.run(scenario, 1);
 
         assertThat(figures.get(IMBALANCE)).isLessThan(199.0 / 48);
         assertThat(figures.get(CROSS_RACK_SHARE)).isZero();
-        assertThat(figures.get(MAX_PEER_COUNT)).isBetween(70.0, 2 * 48.0 + 8);
+        assertThat(figures.get(MAX_PEER_COUNT)).isBetween(80.0, 2 * 48.0 + 8);
     }
 
     @Test

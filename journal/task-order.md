@@ -1,0 +1,86 @@
+# Serving tasks in an order
+
+## Problem
+
+At the peak all tasks wrote at equal rates, so the live bytes outgrew the memory and a third of them were read from disk. A
+fluid model promised up to 3.9x if tasks took turns. The conditions: no coordinator, no wait for small tasks, and no task
+later than on its own disk.
+
+## Design
+
+- **A waiting task keeps its own disk.** A task of unknown size may end at any byte. If no memory is left for clean copies,
+  only its disk's full rate keeps it level with local files. So only the other disks are given in an order. This also saves
+  the parity of 40% of the bytes.
+- **Holders publish a cutoff and enforce nothing.** A priority queue at the holder would make losing puts time out, fill its
+  inbound buffer and shorten its extents. An owner starts a stripe if three quarters of its usable holders, or a full stripe
+  of them, admit the session.
+- **The cutoff follows congestion**: 99 / percent writers are admitted. Nobody holds a turn, so a stalled task needs no timeout.
+- **Priorities must be stable.** With exact written bytes, three tasks overtook each other within the age of a load and ran
+  in lockstep. Sizes are now rounded to a quarter of an octave, and a hash of the session breaks ties.
+
+## Measured in the simulator
+
+Seconds of the slowest three tasks and, in brackets, of the mean task; one seed each. Differences under 5% are noise, and
+near the memory's limit the spread is larger. Local files take about 107 (75) s.
+
+A first model, with seeks and an unlimited page cache, 50 workers:
+
+| Policy | `peak` | Staggered, computing | 4 TB |
+|---|---|---|---|
+| cb174c9 | 34.1 (26.6) | 23.3 (9.7) | 50.3 (38.0) |
+| Costs, equal shares | 29.6 (22.7) | 16.9 (6.7) | 50.6 (38.5) |
+| Costs, order of arrival | 29.6 (21.6) | 17.0 (7.3) | 47.1 (34.7) |
+| Costs, most written first | 29.7 (21.8) | 17.2 (6.7) | 51.2 (37.3) |
+| The same without clean copies of holders' disk chunks | 30.4 (22.7) | 21.0 (9.2) | 50.2 (37.2) |
+| Costs, largest announced first | 27.8 (23.6) | | 45.0 (37.7) |
+
+So while memory suffices, the order gains little and the costs nearly everything. Arrival and most written are level, and
+the second needs no common clock. With the production scheduler, a limited page cache and the testbed's pool sizes, 15 workers:
+
+| Step | `peak` | 4 TB |
+|---|---|---|
+| Most written first, by exact size | 35.7 (28.6) | 53.1 (42.1) |
+| Stable priorities | 32.6 (26.7) | 54.3 (43.4) |
+| Parity goes to the disk tier of congested holders | 31.1 (25.1) | 58.0 (50.6) |
+| Chunks that were read leave scarce memory | 29.0 (23.0) | 57.3 (51.1) |
+| Largest announced first | 29.2 (25.4); 25 workers: 28.0 (23.5) | 55.6 (49.3) |
+| **Smallest announced first** | 29.4 (19.9); 25 workers: 30.3 (19.2) | 39.3 (24.4) |
+
+Wrong guess: that largest first would win. It shortens the last task's read, by up to 8%, but keeps the most bytes alive.
+Smallest first needs a fifth less memory, and its worst task gains 3.4x, not 2x.
+
+At true size (500 workers, 300 spills of 30 to 80 GB, 16 MiB chunks, the first model, no hints) the speedups were 3.59 and
+3.57 for the mean task, with no disk reads. With the production scheduler, 50 workers and hints they are 3.34 and 3.09.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Waiting tasks pause when memory is short, for 75% of the read time that their clean copies have saved. Not committed | 30.6 s against 31.1 s with 15 workers, but 34.1 against 30.9 with 50. The disks that they free take parity and short extents |
+| Three times as many writers admitted | 46.6 s against 41.0 s |
+| 150 ms of stripes in flight, not 50 | Testbed: 37.3 s against 34.2 s |
+| A third of the read-ahead; half the write-through; 30 MB less lent | With 6.2 TB: 36.7, 43.3 and 36.9 s against 38.6 s |
+
+## Measured on the testbed
+
+Nine owners and six lenders, one run each. The 8-core VM is short of CPU in the first 15 s, which slows the admitted tasks,
+so more are admitted. Local files take 104 (77) s.
+
+| Step | 8-core VM | 32 cores at a load of 30 |
+|---|---|---|
+| cb174c9 | 42.5 (34.2) | 43.4 (34.8) |
+| Costs, and the order by exact size | 44.9 (34.7) | |
+| The disk scheduler | 45.3 (36.1) | |
+| Stable priorities; parity and read chunks leave memory | 46.6 (40.5) | 34.7 (28.4), with encoded chunks |
+| Encoded chunks, the short circuit, no read-ahead among clean copies | | 33.2 (26.4) |
+| The same with hints | 36.1 (27.3) | 33.0 (22.5) |
+| Slow clean copies race the disk; the next window loads early | 34.2 (24.3), 34.3 (25.2) | 41.2 (32.0) at a load of up to 120 |
+
+## What takes the rest
+
+The simulator has 29.4 s for the last row, so it is 15% too fast and misses the goal of 10%. It has no CPU cost, and does not
+lose the owners' local memory, which the testbed's owners read back from disk (0.5 GiB with its read-ahead, 2 s of all disks).
+Of 34 s, 26 are the disks writing 1.08 bytes for each spilled byte, and 7 the largest task's read at the link's rate.
+
+Without hints and with half the memory, the speedup is 1.8 where the model allows 3. Waiting tasks' copies then take the
+memory, read-ahead pushes out pool pages, and merges wait for holders' disks with 1 MiB of prefetch for each run.
