@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.simulator.ScaleScenario.Task;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Nine tasks of the peak on fifteen workers, whose disks seek. */
@@ -21,6 +22,15 @@ class TaskOrderTest {
         assertThat(figures.get(SLOWEST)).isGreaterThan(3.2);
         assertThat(figures.get(MEAN)).isGreaterThan(3.5);
         assertThat(figures.get("disk reads per spilled byte")).isLessThan(0.1);
+    }
+
+    /** At true size, lenders have a minute of unwritten bytes, behind which parity must not wait. */
+    @Test
+    @Tag("long")
+    void keepsOrderAtTrueSize() {
+        assertThat(ScaleSimulation.run(ScaleScenarios.create("true-peak", 15).withHints(), 1)
+                        .get(MEAN))
+                .isGreaterThan(3.6);
     }
 
     @Test

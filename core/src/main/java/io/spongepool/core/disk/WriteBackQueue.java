@@ -2,6 +2,7 @@ package io.spongepool.core.disk;
 
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.SegmentFiles.Range;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -180,7 +181,9 @@ final class WriteBackQueue {
             boolean awaited = !dirty.awaitedOffsets.isEmpty() && volume.device.isWorthTurn(dirty.queuedBytes, ageNanos);
             boolean required = aboveThreshold || awaited || dirty.urgent || ageNanos >= maxAgeNanos;
             Turn.Kind kind = dirty.urgent ? Turn.Kind.URGENT_WRITE : required ? Turn.Kind.WRITE : Turn.Kind.EARLY_WRITE;
-            double score = (double) dirty.queuedBytes * (ageNanos + 1);
+            // Otherwise a backlog of a minute in the memory tier would stall the puts to the disk tier for as long.
+            double weight = awaited ? Math.max(1, (double) maxAgeNanos / Durations.SECOND) : 1;
+            double score = weight * (double) dirty.queuedBytes * (ageNanos + 1);
             if ((required || earlyWrites)
                     && (best == null || kind.compareTo(best.kind) < 0 || (kind == best.kind && score > best.score))) {
                 best = new Candidate(dirty, kind, score);

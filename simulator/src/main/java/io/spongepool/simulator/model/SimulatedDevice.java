@@ -64,8 +64,16 @@ public final class SimulatedDevice {
         return enqueueRequest(file, offset, length, () -> readBytes += length);
     }
 
+    /** Beside a reader, the kernel's write-back throttling lets only about as many written bytes queue as read ones. */
     long write(Object file, long offset, int length) {
-        return enqueueRequest(file, offset, length, () -> writtenBytes += length);
+        int remainingBytes = length;
+        for (; jobEnabled && seekNanos > 0 && remainingBytes > JOB_REQUEST_BYTES; remainingBytes -= JOB_REQUEST_BYTES) {
+            enqueueRequest(
+                    file, offset + length - remainingBytes, JOB_REQUEST_BYTES, () -> writtenBytes += JOB_REQUEST_BYTES);
+            readForOtherJob(this, jobBytes, JOB_REQUEST_BYTES);
+        }
+        int lastBytes = remainingBytes;
+        return enqueueRequest(file, offset + length - lastBytes, lastBytes, () -> writtenBytes += lastBytes);
     }
 
     long readForOtherJob(Object file, long offset, int length) {
