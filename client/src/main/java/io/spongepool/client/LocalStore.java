@@ -34,7 +34,7 @@ final class LocalStore {
     private static final long FAILURE_BACKOFF_NANOS = 1_000_000_000;
 
     /** How far a request for a grant is ahead of the allocated bytes. */
-    private static final long MIN_GRANT_STEP_BYTES = 8 << 20;
+    private static final long MIN_GRANT_STEP_BYTES = 16 << 20;
 
     private static final long MAX_GRANT_STEP_BYTES = 256 << 20;
 

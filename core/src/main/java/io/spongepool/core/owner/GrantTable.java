@@ -26,6 +26,9 @@ import java.util.function.Consumer;
  */
 final class GrantTable implements GrantService {
     private static final long MAX_INITIAL_BYTES = 64 << 20;
+    /** What a task that has stopped growing requests beyond its allocated bytes. */
+    private static final long MAX_SMALL_FILE_RESERVE_BYTES = MAX_INITIAL_BYTES / 8;
+
     private static final long MIN_STEP_BYTES = 1 << 20;
 
     /** An initial grant is at most these parts of the pool and of the free disk space. */
@@ -87,7 +90,8 @@ final class GrantTable implements GrantService {
         session.setExpectedBytes(request.expectedBytes());
         applyGrant(session, grant);
         grant.limitBytes = Math.min(request.requestedBytes(), computeMaxBytes(session, grant));
-        grant.guaranteed = grant.limitBytes <= Math.max(grant.allocatedBytes, getGuaranteedBytes());
+        grant.forSmallFiles = grant.limitBytes <= getGuaranteedBytes()
+                || request.requestedBytes() - request.allocatedBytes() <= MAX_SMALL_FILE_RESERVE_BYTES;
         applyGrant(session, grant);
         callback.onSuccess(grant.limitBytes);
     }
@@ -152,8 +156,8 @@ final class GrantTable implements GrantService {
     private void applyGrant(Session session, Grant grant) {
         long grantedBytes = Math.max(grant.allocatedBytes, grant.limitBytes);
         session.setGrantedBytes(grantedBytes);
-        // Most sessions never use their guaranteed bytes.
-        long memoryBytes = grant.guaranteed ? grant.allocatedBytes : grantedBytes;
+        // Most sessions never use what they keep for small files.
+        long memoryBytes = grant.forSmallFiles ? grant.allocatedBytes : grantedBytes;
         boolean onDisk = context.getNanos() - grant.lastWriteNanos > writeBackNanos;
         setCharge(
                 grant,
@@ -180,7 +184,7 @@ final class GrantTable implements GrantService {
         long limitBytes;
         long allocatedBytes;
         long lastWriteNanos = Durations.NEVER;
-        boolean guaranteed = true;
+        boolean forSmallFiles = true;
         TaskBytes charge = TaskBytes.ZERO;
     }
 }

@@ -149,7 +149,10 @@ public final class Capacity {
     /** Returns whether only the repair reserve and queued writes keep out a new chunk, which then waits for them. */
     public boolean isSpaceReserved() {
         int chunkBytes = context.settings.getChunkBytes();
-        return getDiskFreeBytes() < chunkBytes && !isFailing() && disk.getAvailableBytes() >= chunkBytes;
+        // A task may keep its unused grant for any time.
+        return getDiskFreeBytes() < chunkBytes
+                && !isFailing()
+                && disk.getAvailableBytes() - taskBytes.getUnallocatedBytes() >= chunkBytes;
     }
 
     /** Withholds disk space from new chunks. This node's disks can take a member of any of its stripes. */
@@ -213,10 +216,6 @@ public final class Capacity {
     }
 
     private long subtractQueuedBytes(long bytes) {
-        return isFailing()
-                ? 0
-                : Math.max(
-                        0,
-                        bytes - writeQueue.getQueuedBytes() - (taskBytes.memoryBytes() - taskBytes.allocatedBytes()));
+        return isFailing() ? 0 : Math.max(0, bytes - writeQueue.getQueuedBytes() - taskBytes.getUnallocatedBytes());
     }
 }

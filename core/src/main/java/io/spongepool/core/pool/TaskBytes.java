@@ -10,6 +10,11 @@ package io.spongepool.core.pool;
 public record TaskBytes(long memoryBytes, long allocatedBytes, long unwrittenBytes) {
     public static final TaskBytes ZERO = new TaskBytes(0, 0, 0);
 
+    /** Returns the disk space that tasks may still take. */
+    public long getUnallocatedBytes() {
+        return memoryBytes - allocatedBytes;
+    }
+
     /** Returns this sum with one of its terms replaced. */
     public TaskBytes replace(TaskBytes oldTerm, TaskBytes newTerm) {
         return new TaskBytes(

@@ -211,6 +211,28 @@ class ShortCircuitTest {
         }
     }
 
+    /** The part of the grant that is kept for small files must neither delay the refusal nor count as used space. */
+    @Test
+    @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void refusesWriteWhenTheDiskIsFull() throws IOException {
+        startCluster(builder ->
+                builder.diskBytes(288 * MIB).setting(0, "memory.size", "128m").setting("staging.size", "16m"));
+        try (SpillSession session = openSession()) {
+            SpillFile file = session.createFile();
+            assertThatThrownBy(() -> {
+                        try (SpillOutputStream output = file.openOutputStream()) {
+                            writeRange(output, 1, 0, 400 * MIB);
+                        }
+                    })
+                    .isInstanceOf(CapacityExceededException.class);
+            assertThat(sumSegmentBytes()).isGreaterThan(100L * MIB);
+            assertThat(file.length()).isBetween(288L * MIB, (288L + 16) * MIB);
+            try (SpillInputStream input = file.openAcknowledgedInputStream()) {
+                TestFiles.verifyNextBytes(input, 1, file.length());
+            }
+        }
+    }
+
     @Test
     void keepsWithinMemoryQuota() throws IOException {
         startCluster(builder -> builder.setting("quota.session-memory", "16m"));
