@@ -1,5 +1,7 @@
 # LZ4 on the wire
 
+**Replaced** by [stored compression](chunk-encoding.md); nodes only decompress what older nodes send.
+
 **Problem.** Compression helps only when the link is the bottleneck and the data compresses. Operators know neither in
 advance.
 

@@ -1,0 +1,78 @@
+# Encoding a chunk once
+
+**Problem.** At the peak every stored byte costs disk time, and stock Hadoop does not compress spills. `peak-text` was only
+1.1 times as fast as local files with LZ4. Tasks' bytes also lay readable on other workers' disks.
+
+## The codec
+
+One thread of a shared 32-core EPYC VM, best of three passes over 16 MiB: ratio; MiB/s to compress; to decompress.
+
+| Rows of the benchmark | 4 KiB blocks | 16 KiB | 64 KiB |
+|---|---|---|---|
+| LZ4 | 1.90; 947; 4,874 | 2.02; 908; 3,940 | 2.12; 719; 3,708 |
+| Zstandard -1 | 2.07; 547; 1,674 | 2.17; 671; 2,077 | 2.21; 689; 2,268 |
+| **Zstandard 1** | 3.36; 390; 872 | 3.63; 489; 1,232 | 3.73; 485; 1,661 |
+| Zstandard 3 | 3.27; 300; 810 | 3.46; 305; 1,093 | 3.62; 386; 1,650 |
+
+The plan was LZ4. Level 1 is the first with entropy coding, and stores 43% fewer bytes; one core still outruns two hard disks.
+Other data, in 128 KiB blocks, on a busier machine. These are the generators' records, not files captured from a job:
+
+| Data | LZ4 | Zstandard 1 |
+|---|---|---|
+| TeraGen records, sorted, framed as in an IFile | 2.65; 553; 3,113 | 3.63; 345; 888 |
+| TPC-H `lineitem` as text, sorted by part | 2.09; 329; 2,348 | 3.10; 219; 779 |
+
+The owner compresses if half of its cores, at 350 MB/s each, outrun the link, or the disks once the session uses them. So a
+machine of 2 cores sends plain bytes at 10 Gbit/s and compresses at the peak. An attempt on random bytes runs at 5.3 GiB/s
+(64 KiB) to 0.9 GiB/s (4 KiB), so each failure skips four times as many bytes as the last. That leaves 1% of the owner's CPU.
+
+`peak-text` with 9 owners and 6 lenders on an 8-core VM, in seconds for the slowest tasks:
+
+@PEAK@
+
+## The cipher
+
+- AES-128-GCM from Conscrypt does 8.7 GiB/s in 64 KiB blocks and 1.9 in 4 KiB blocks, where setting the key dominates.
+- The key derives from the session's token, which is random, is already in the log, and never leaves the machine. So a session
+  that began before the upgrade has a key too.
+- Nonces are sequence numbers, whose epoch is logged before any is used. A node that loses its log starts again from 0, so
+  the owner id is part of the key. The simulator checks that nonces rise and that no put has plaintext.
+- **Tags stay with the owner.** In the stored bytes they would add a 4 KiB block to every incompressible chunk, which is 3% of a
+  128 KiB chunk, and a 4 MiB chunk would exceed the limit of older holders. The price is 190 to 240 bytes of heap and about
+  150 of log for each MiB, by the objects' layout, which doubles the metadata.
+- Chunks that stay on the owner are not encrypted, so an incompressible one is written straight from staging, as before.
+
+## Block size
+
+A merge must keep the rest of a fetched block, or fetch it again. With blocks of 64 KiB or less by the session's file
+count, and the old prefetcher, `MergeTest` fetched 1.15 to 1.33 times its bytes. Ranges now end at block boundaries.
+
+| Block = read buffer / file count / | 2,500 runs against 12, with a 16 MiB buffer |
+|---|---|
+| 8 | 6.7 times as long: the long blocks of the first files took the room of the last |
+| **16** | Under twice |
+
+Short blocks multiply the metadata, so a long file gets at least 1/512 of its length, and all get the longest once the
+metadata has used a quarter of its budget.
+
+The read cache holds plaintext, since small reads would otherwise decode a block many times. A rebuild needs stored bytes, so
+`SiblingCache` keeps those of degraded stripes. A task's rebuild is no longer checksummed, because decoding authenticates it.
+
+The simulator found one bug: the verified read after a corrupt clean copy joined a transfer from that same copy.
+
+## Short files
+
+A file of one chunk was mirrored. `TailSplitter` cuts its staging slot into pieces in place, and `MergeTest` checks 1.25 times
+the bytes from 64 KiB on. Pieces cost puts. Writing 10,000 files of 100 KB to ten holders on an 8-core VM, third round:
+
+@SPLIT@
+
+Below 64 KiB the padding to 4 KiB and the parity exceed a quarter. **Stripes across files** would meet the bound for all sizes,
+with fewer puts than mirrors. They were designed and not built: a deleted file's chunk must stay until its siblings are deleted
+too, which breaks the rule, checked by the simulator, that a deleted file is freed within 60 s.
+
+## Chunks of release 0.1.0
+
+`UpgradeCheck` once expected that chunks leave tmpfs even if the owner's disk is full, and the assertion was dropped. They
+now go back to staging in place, and from there to any tier. The first version waited until staging was under a quarter full,
+which under load it never was; now one stripe at a time may exceed the limit.
