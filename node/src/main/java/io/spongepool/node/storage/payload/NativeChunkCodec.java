@@ -7,17 +7,24 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.log.ChunkEncoding;
 import io.spongepool.core.port.ChunkCodec;
 import io.spongepool.node.buffer.BufferPayload;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.zip.DataFormatException;
 
 /** Runs each encoding and decoding from start to end on one thread. Inputs to encode must be direct and contiguous. */
 public final class NativeChunkCodec implements ChunkCodec {
     /** One core's rate on rows of text, less a margin for older CPUs. See journal/chunk-encoding.md. */
     private static final long COMPRESSION_BYTES_PER_CORE_SECOND = 350_000_000;
+
+    /** The fixed cost of a decode, as the length of a copy that takes as long. */
+    private static final int CALL_COST_BYTES = 16 << 10;
+
+    private static final int MAX_BATCH_COST_BYTES = 1 << 20;
 
     private final ByteBufAllocator allocator;
     private final Executor encodeExecutor;
@@ -26,6 +33,11 @@ public final class NativeChunkCodec implements ChunkCodec {
     private final long compressionBytesPerSecond;
     /** Not thread-local, because workers end when they are idle and a coder has native state. */
     private final Deque<BlockCoder> idleCoders = new ConcurrentLinkedDeque<>();
+
+    /** Each returns a task for the core executor, to which this list is confined. */
+    private final List<Function<BlockCoder, Runnable>> pendingDecodes = new ArrayList<>();
+
+    private long pendingCost;
 
     /** Loads the native libraries, so that a failure stops the node's start instead of a task. */
     public NativeChunkCodec(
@@ -68,21 +80,44 @@ public final class NativeChunkCodec implements ChunkCodec {
             int offset,
             int length,
             Callback<Payload> callback) {
-        long plainBytes = Math.max(length, encoding.getPlainOffset(1));
-        PayloadWorkers.runTask(decodeExecutor, scaleCost(plainBytes, encoding.isCompressed()), () -> {
-            BlockCoder coder = acquireCoder();
-            Runnable completion;
+        long cost = CALL_COST_BYTES + scaleCost(Math.max(length, encoding.getPlainOffset(1)), encoding.isCompressed());
+        if (pendingDecodes.isEmpty()) {
+            core.execute(this::startDecodes);
+        }
+        pendingDecodes.add(coder -> {
             try {
                 Payload data = new BufferPayload(
                         coder.decodeRange(BufferPayload.unwrap(blocks), encoding, key, offset, length));
-                completion = () -> callback.onSuccess(data);
+                return () -> callback.onSuccess(data);
             } catch (DataFormatException e) {
-                completion =
-                        () -> callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, String.valueOf(e.getMessage())));
+                return () -> callback.onFailure(new Failure(Failure.Kind.UNAVAILABLE, String.valueOf(e.getMessage())));
+            } finally {
+                blocks.release();
+            }
+        });
+        pendingCost += cost;
+        if (pendingCost >= MAX_BATCH_COST_BYTES) {
+            startDecodes();
+        }
+    }
+
+    /** The short decodes of a wide merge share a thread hop, since together they would saturate the core executor. */
+    private void startDecodes() {
+        if (pendingDecodes.isEmpty()) {
+            return;
+        }
+        List<Function<BlockCoder, Runnable>> decodes = List.copyOf(pendingDecodes);
+        long cost = pendingCost;
+        pendingDecodes.clear();
+        pendingCost = 0;
+        PayloadWorkers.runTask(decodeExecutor, cost, () -> {
+            BlockCoder coder = acquireCoder();
+            List<Runnable> completions = new ArrayList<>(decodes.size());
+            for (Function<BlockCoder, Runnable> decode : decodes) {
+                completions.add(decode.apply(coder));
             }
             idleCoders.push(coder);
-            blocks.release();
-            core.execute(completion);
+            core.execute(() -> completions.forEach(Runnable::run));
         });
     }
 
