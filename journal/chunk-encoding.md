@@ -28,7 +28,11 @@ machine of 2 cores sends plain bytes at 10 Gbit/s and compresses at the peak. An
 
 `peak-text` with 9 owners and 6 lenders on an 8-core VM, in seconds for the slowest tasks:
 
-@PEAK@
+| Store | Runs |
+|---|---|
+| Plain files; files with LZ4; cb174c9 | 104.4; 48.5; 41.6, one run each |
+| Stored compression by itself (4778726) | 14.7, one run |
+| With the disk scheduler and the payload socket | 23.0, 17.4, 19.0, at 28 to 38 core-seconds per GiB, which saturates that VM |
 
 ## The cipher
 
@@ -63,9 +67,21 @@ The simulator found one bug: the verified read after a corrupt clean copy joined
 ## Short files
 
 A file of one chunk was mirrored. `TailSplitter` cuts its staging slot into pieces in place, and `MergeTest` checks 1.25 times
-the bytes from 64 KiB on. Pieces cost puts. Writing 10,000 files of 100 KB to ten holders on an 8-core VM, third round:
+the bytes from 64 KiB on. Pieces cost puts. Writing 10,000 files of 100 KB to ten holders on an 8-core VM, second and third round:
 
-@SPLIT@
+| Shortest piece | Puts | Seconds to write |
+|---|---|---|
+| 8 KiB | about 70,000 | 8.4, 9.2 |
+| **32 bytes for each file of the session, from 8 to 128 KiB** | 25,600 | 5.9, 5.7 |
+| No split | 20,000 | 5.4, 5.3 |
+| cb174c9 | 19,800 | 2.0, 1.8 |
+
+The gap to cb174c9 is not the split or the payload socket, which changed nothing when it was off. That client sealed
+small files in the background.
+
+**The goal for wide merges is missed.** 10,000 runs are 250,000 reads of 4 KiB and 130,000 gets of 8 KiB, and the profile is
+flat. Decoding those gets inline took a fifth of the core executor's time, so they now run in batches; the VM's drift was larger
+than any gain from that.
 
 Below 64 KiB the padding to 4 KiB and the parity exceed a quarter. **Stripes across files** would meet the bound for all sizes,
 with fewer puts than mirrors. They were designed and not built: a deleted file's chunk must stay until its siblings are deleted

@@ -15,7 +15,12 @@ merges and deletes them. The figures are core-seconds per GiB in all processes.
 
 The last two rows also have the disk scheduler.
 
-@BOX@
+`threads --variant remote-memory` with 1, 4 and 16 threads on an idle 32-core VM, three alternating runs:
+
+| Carrier | Core-seconds per GiB | Mean spill time (s) |
+|---|---|---|
+| TLS (14ae3f0) | 13.09, 11.65, 11.82 | 3.14, 2.83, 2.90 |
+| **Payload socket** (d2d10b8) | 10.48, 9.98, 9.76 | 2.77, 2.70, 2.62 |
 
 **Design.** Headers, checksums and all control frames stay in TLS, and the second socket carries only the owner's ciphertext,
 so there is no new cryptography. It costs one more socket for each pair of nodes that exchanges chunks. A whole plain
@@ -29,7 +34,7 @@ together. It would read the page cache on the event loop, where an evicted page 
 
 ## Where the rest goes
 
-**The goal of 4 is missed.** After 55 rounds the cluster takes 6.8 to 7.1@REL60@: 0.55 in the task, 2.7 in the owner and 3.6 to 3.8 in
+**The goal of 4 is missed.** After 55 rounds the cluster takes 6.8 to 7.1: 0.55 in the task, 2.7 in the owner and 3.6 to 3.8 in
 the ten holders.
 
 | Owner | Share | Holder, after 11 rounds | Share |
@@ -39,6 +44,9 @@ the ten holders.
 | AES-GCM | 12% | JIT compilers and the collector | 17% |
 | Parity and CRC32C | 6% | Waking and parking threads | 11% |
 | Waking and parking threads | 8% | Java code, flat and partly not yet compiled | The rest |
+
+cb174c9 took 4.5 to 5.2 in the next run, but the VM had become faster by then: the task's share, which no node
+affects, fell from 0.55 to 0.37. Relative to that share the two are equal.
 
 A holder sees a tenth of the bytes, so its code stays cold for minutes, and its timers run whatever the load.
 
