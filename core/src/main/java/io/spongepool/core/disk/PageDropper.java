@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Drops ranges from the page cache, and repeats that for evicted slots until the kernel confirms it. */
 final class PageDropper {
@@ -21,6 +22,9 @@ final class PageDropper {
         final RangeSet ranges = new RangeSet();
         final List<Runnable> callbacks = new ArrayList<>();
         int attemptCount;
+        /** A repeat may drop pooled neighbors. */
+        boolean urgent;
+
         long residentBytes;
     }
 
@@ -30,21 +34,24 @@ final class PageDropper {
     private final Map<Segment, Drops> newReleases = new LinkedHashMap<>();
     private final Map<Segment, Drops> undroppedEvictions = new LinkedHashMap<>();
     private final Set<Segment> repeatingSegments = new HashSet<>();
-    private long undroppedBytes;
 
     PageDropper(Scheduler scheduler) {
         this.scheduler = scheduler;
         this.flush = new Trigger(scheduler, this::startNewDrops);
     }
 
-    /** Returns the cached bytes of evicted slots. */
+    /** Returns the cached bytes of urgently evicted slots. */
     long getUndroppedBytes() {
-        return undroppedBytes;
+        return undroppedEvictions.values().stream()
+                .filter(drops -> drops.urgent)
+                .mapToLong(drops -> drops.residentBytes)
+                .sum();
     }
 
     /** {@code onComplete} runs after the first attempt. */
-    void evictRange(Segment segment, Range range, Runnable onComplete) {
+    void evictRange(Segment segment, Range range, boolean urgent, Runnable onComplete) {
         Drops drops = newEvictions.computeIfAbsent(segment, unused -> new Drops());
+        drops.urgent |= urgent;
         drops.ranges.add(range);
         drops.callbacks.add(onComplete);
         flush.request();
@@ -65,8 +72,7 @@ final class PageDropper {
     }
 
     void removeSegment(Segment segment) {
-        Drops drops = undroppedEvictions.remove(segment);
-        undroppedBytes -= drops == null ? 0 : drops.residentBytes;
+        undroppedEvictions.remove(segment);
     }
 
     void repeatDrops() {
@@ -74,11 +80,10 @@ final class PageDropper {
             if (repeatingSegments.add(segment)) {
                 long previousBytes = drops.residentBytes;
                 drops.attemptCount = Math.min(drops.attemptCount + 1, ALIGNMENTS.size() - 1);
-                dropRanges(segment, alignRanges(drops), true, () -> {
+                dropRanges(segment, alignRanges(segment, drops), drops, () -> {
                     repeatingSegments.remove(segment);
                     if (drops.equals(undroppedEvictions.get(segment))) {
                         drops.residentBytes -= previousBytes;
-                        undroppedBytes -= previousBytes;
                         undroppedEvictions.values().removeIf(other -> other.residentBytes == 0);
                     }
                 });
@@ -86,25 +91,31 @@ final class PageDropper {
         });
     }
 
-    private static List<Range> alignRanges(Drops drops) {
+    private static List<Range> alignRanges(Segment segment, Drops drops) {
         int alignment = ALIGNMENTS.get(drops.attemptCount);
         RangeSet aligned = new RangeSet();
         for (Range range : drops.ranges.takeRanges()) {
             int offset = range.offset() & -alignment;
-            aligned.add(new Range(offset, ((range.getEnd() + alignment - 1) & -alignment) - offset));
+            Range widened = new Range(offset, ((range.getEnd() + alignment - 1) & -alignment) - offset);
+            if (drops.urgent) {
+                aligned.add(widened);
+            } else {
+                aligned.addDifference(widened, segment.pooledRanges);
+            }
         }
         return aligned.takeRanges();
     }
 
     private void startNewDrops() {
         newEvictions.forEach((segment, drops) ->
-                dropRanges(segment, drops.ranges.takeRanges(), true, () -> drops.callbacks.forEach(Runnable::run)));
-        newReleases.forEach((segment, drops) -> dropRanges(segment, drops.ranges.takeRanges(), false, () -> {}));
+                dropRanges(segment, drops.ranges.takeRanges(), drops, () -> drops.callbacks.forEach(Runnable::run)));
+        newReleases.forEach((segment, drops) -> dropRanges(segment, drops.ranges.takeRanges(), null, () -> {}));
         newEvictions.clear();
         newReleases.clear();
     }
 
-    private void dropRanges(Segment segment, List<Range> ranges, boolean repeated, Runnable onComplete) {
+    /** Without {@code eviction}, pages that stay are not dropped again. */
+    private void dropRanges(Segment segment, List<Range> ranges, @Nullable Drops eviction, Runnable onComplete) {
         if (segment.writeBackFailed || segment.liveRanges.isEmpty() || ranges.isEmpty()) {
             scheduler.schedule(0, onComplete);
             return;
@@ -113,8 +124,9 @@ final class PageDropper {
                 callback -> segment.volume.files.drop(segment.id, ranges, callback),
                 Callback.of(
                         residentBytesByRange -> {
-                            if (repeated && !segment.liveRanges.isEmpty()) {
-                                residentBytesByRange.forEach((range, bytes) -> addUndropped(segment, range, bytes));
+                            if (eviction != null && !segment.liveRanges.isEmpty()) {
+                                residentBytesByRange.forEach(
+                                        (range, bytes) -> addUndropped(segment, range, bytes, eviction.urgent));
                             }
                             onComplete.run();
                         },
@@ -122,15 +134,10 @@ final class PageDropper {
                         failure -> onComplete.run()));
     }
 
-    private void addUndropped(Segment segment, Range range, int bytes) {
+    private void addUndropped(Segment segment, Range range, int bytes, boolean urgent) {
         Drops drops = undroppedEvictions.computeIfAbsent(segment, unused -> new Drops());
-        // A widened range includes pooled neighbors, which need no repeat themselves.
-        for (int offset = segment.pooledRanges.findNextGap(range.offset()); offset < range.getEnd(); ) {
-            int end = Math.min(range.getEnd(), segment.pooledRanges.findNextMember(offset));
-            drops.ranges.add(new Range(offset, end - offset));
-            offset = segment.pooledRanges.findNextGap(end);
-        }
+        drops.urgent |= urgent;
+        drops.ranges.addDifference(range, segment.pooledRanges);
         drops.residentBytes += bytes;
-        undroppedBytes += bytes;
     }
 }

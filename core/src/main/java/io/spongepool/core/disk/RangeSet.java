@@ -51,6 +51,15 @@ final class RangeSet {
         }
     }
 
+    /** Adds the parts of {@code range} that are not in {@code excluded}. */
+    void addDifference(Range range, RangeSet excluded) {
+        for (int offset = excluded.findNextGap(range.offset()); offset < range.getEnd(); ) {
+            int end = Math.min(range.getEnd(), excluded.findNextMember(offset));
+            add(new Range(offset, end - offset));
+            offset = excluded.findNextGap(end);
+        }
+    }
+
     void remove(Range range) {
         for (Map.Entry<Integer, Integer> entry = endsByOffset.lowerEntry(range.getEnd());
                 range.length() > 0 && entry != null && entry.getValue() > range.offset();

@@ -145,7 +145,7 @@ public final class SegmentStore implements DiskStore {
             markEvicted(segment, range);
             // A dirty page stays, and is dropped by a repeat once the disk has recovered.
             if (segment.liveRanges.contains(range)) {
-                context.dropper.evictRange(segment, range, onComplete);
+                context.dropper.evictRange(segment, range, urgent, onComplete);
             } else {
                 onComplete.run();
             }
@@ -262,7 +262,8 @@ public final class SegmentStore implements DiskStore {
 
     @Override
     public void finishRestore() {
-        context.reportUnreliableSlots(unlocatedAddresses);
+        context.reportUnreliableSlots(new LinkedHashSet<>(unlocatedAddresses));
+        unlocatedAddresses.clear();
         lastTickNanos = context.getNanos();
         if (!context.volumes.isEmpty()) {
             runTick();

@@ -62,7 +62,7 @@ public interface DiskStore extends ChunkStore {
     /** Sets the bytes of tasks' own files in the directories, which count against the size cap. */
     void setExternalBytes(long bytes);
 
-    /** Returns the bytes of evicted slots that the kernel has not yet dropped. */
+    /** Returns the bytes of urgently evicted slots that the kernel has not yet dropped. */
     long getUndroppedBytes();
 
     /** Returns an upper bound on the bytes that are only in memory. It reflects a write as soon as that call returns. */

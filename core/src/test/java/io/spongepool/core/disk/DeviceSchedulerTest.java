@@ -183,6 +183,18 @@ class DeviceSchedulerTest extends StoreTestBase {
         assertThat(disk.activatedBytes).isEqualTo(50 * MIB);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 1024", "true, 768"})
+    void dropsPooledNeighborsOnlyForReclaim(boolean urgent, long expectedCachedKib) {
+        disk.largePageBytes = 256 << 10;
+        startStore(disk);
+        evictSlots(writeSlots(64, 16 << 10, 1).subList(20, 21), urgent);
+
+        clock.runForMillis(10_000);
+
+        assertThat(disk.getCachedBytes()).isEqualTo(expectedCachedKib << 10);
+    }
+
     @Test
     void repeatsDropsUntilLargePagesAreGone() {
         disk.largePageBytes = 256 << 10;
