@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Fills one file's buffers with checksummed blocks and sends them as appends. Hold the stream's lock for every call. */
 final class AppendPipeline extends BufferHolder {
 
+    private static final int UNCONFIRMED_SHARE_DIVISOR = 16;
     private static final int MIN_SOURCE_CRC_BYTES = 512;
 
     private final CRC32 crc = new CRC32();
@@ -130,11 +131,13 @@ final class AppendPipeline extends BufferHolder {
         boolean whole = false;
         try {
             file.checkUsable();
-            flushBuffer(FrameHeader.SEAL);
-            if (appends.getFailure() != null) {
-                appends.sealAcknowledgedBytes();
+            if (!sealInBackground()) {
+                flushBuffer(FrameHeader.SEAL);
+                if (appends.getFailure() != null) {
+                    appends.sealAcknowledgedBytes();
+                }
+                checkWritable();
             }
-            checkWritable();
             whole = true;
         } finally {
             if (!whole) {
@@ -235,6 +238,29 @@ final class AppendPipeline extends BufferHolder {
     private int updateChecksum() {
         updateCrc();
         return session.blockFormat.computeChecksum(crc, file.id, bufferOffset + view.position());
+    }
+
+    /** Sends a file that is one buffer without waiting for the reply, or returns false. */
+    private boolean sealInBackground() {
+        memory.lock.lock();
+        try {
+            int length = view.position();
+            // After a refusal, the caller should learn of the next one.
+            if (bufferOffset > 0
+                    || length == 0
+                    || writeFailure != null
+                    || session.refusal != null
+                    || !file.isUsable()
+                    || session.unconfirmedBytes + length > memory.limitBytes / UNCONFIRMED_SHARE_DIVISOR) {
+                return false;
+            }
+            file.setUnconfirmedBytes(length);
+            submitBuffer(FrameHeader.SEAL);
+            connection.sendBatch();
+            return true;
+        } finally {
+            memory.lock.unlock();
+        }
     }
 
     /** Sends the buffered bytes and waits until no append is pending. */

@@ -17,7 +17,7 @@ final class LocalFile {
     /** Bytes that are still in the CPU's cache after a system call. */
     static final int MAX_CALL_BYTES = 256 << 10;
 
-    /** Each extent is about this part of the file, so that interleaved writers do not fragment each other. */
+    /** Extents double, and later are about this part of the file, so that interleaved writers do not fragment each other. */
     private static final int MIN_EXTENT_DIVISOR = 8;
 
     private static final int MAX_EXTENT_BYTES = 4 << 20;
@@ -128,10 +128,12 @@ final class LocalFile {
         return extents.isEmpty() ? 0 : extents.get(extents.size() - 1).getEndPosition();
     }
 
+    private long getPreallocatedBytes() {
+        return Long.highestOneBit(Math.max(Math.min(length, MAX_CALL_BYTES), length / MIN_EXTENT_DIVISOR));
+    }
+
     private boolean addExtent(long endPosition, boolean last) {
-        long bytes = Math.min(
-                MAX_EXTENT_BYTES,
-                Math.max(endPosition - length, last ? 0 : Long.highestOneBit(length / MIN_EXTENT_DIVISOR)));
+        long bytes = Math.min(MAX_EXTENT_BYTES, Math.max(endPosition - length, last ? 0 : getPreallocatedBytes()));
         LocalExtent extent = store.allocateExtent(length, countPages(bytes), last);
         if (extent == null) {
             return false;

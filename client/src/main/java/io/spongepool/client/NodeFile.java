@@ -33,6 +33,12 @@ final class NodeFile {
     /** The checksum of the partial block at the acknowledged length. */
     int tailChecksum;
 
+    /** The length of a file that was closed without a wait, until the node has stored it or it is deleted. */
+    volatile int unconfirmedBytes;
+
+    /** The payload of such a file if the node has refused it. The heap lasts as long as the session. */
+    volatile byte @Nullable [] refusedPayload;
+
     /** Whether the file is sealed and has had no reader. */
     private boolean unread;
 
@@ -79,6 +85,8 @@ final class NodeFile {
                 return;
             }
             deleted = true;
+            setUnconfirmedBytes(0);
+            refusedPayload = null;
             setUnread(false);
             streams = new ArrayList<>(holders);
             if (!streams.isEmpty()) {
@@ -112,6 +120,26 @@ final class NodeFile {
         session.lock.lock();
         try {
             setUnread(!deleted);
+        } finally {
+            session.lock.unlock();
+        }
+    }
+
+    /** Hold the memory's lock. */
+    void setUnconfirmedBytes(int bytes) {
+        session.unconfirmedBytes += bytes - unconfirmedBytes;
+        unconfirmedBytes = bytes;
+    }
+
+    /** Waits for the reply to a seal in the background. Returns the payload if the node does not have it. */
+    byte @Nullable [] awaitRefusedPayload() throws IOException {
+        session.lock.lock();
+        try {
+            while (unconfirmedBytes > 0 && refusedPayload == null) {
+                session.connection.awaitProgress();
+            }
+            checkUsable();
+            return refusedPayload;
         } finally {
             session.lock.unlock();
         }

@@ -45,6 +45,9 @@ final class NodeSession {
     /** The capacity of the session's buffers that are not in shared memory. */
     int privateBytes;
 
+    /** The sum of {@link NodeFile#unconfirmedBytes}. */
+    int unconfirmedBytes;
+
     /** The sealed files that have had no reader yet. */
     int unreadFileCount;
 

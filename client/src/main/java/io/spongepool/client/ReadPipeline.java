@@ -94,7 +94,7 @@ final class ReadPipeline extends BufferHolder {
 
     /** Requests the following ranges up to the stream's share, and returns false if memory has run out. */
     boolean submitReadAhead() {
-        if (!file.isUsable()) {
+        if (!file.isUsable() || file.unconfirmedBytes > 0) {
             return true;
         }
         int targetBytes = computeTargetBytes();

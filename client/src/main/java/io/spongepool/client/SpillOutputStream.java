@@ -103,7 +103,7 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
         return open;
     }
 
-    /** Blocks until all bytes are acknowledged, and seals the file. Throws if any write has failed. Later calls do nothing. */
+    /** Seals the file. Blocks until all bytes are acknowledged, unless the client keeps those of a small file until then. Throws if any write has failed. Later calls do nothing. */
     @Override
     public void close() throws IOException {
         if (!open) {

@@ -36,6 +36,10 @@ public final class SpillSession implements Closeable {
     /** The smallest capacity of a pipe. */
     private static final int PIPE_BYTES = 4096;
 
+    static {
+        ClassPreloader.startLoading();
+    }
+
     final Path socket;
     final String taskName;
 

@@ -81,6 +81,10 @@ final class UnacknowledgedAppends {
             RequestQueue.completeRequest(request, firstFailure);
         } else {
             file.submitted = true;
+            if (file.unconfirmedBytes > 0) {
+                // The file is complete, whatever the reply.
+                recordAcknowledgment(request);
+            }
             session.submitTransfer(request);
         }
     }
@@ -113,15 +117,9 @@ final class UnacknowledgedAppends {
     void writeRefusedBytes(OutputStream target) throws IOException {
         try {
             Collections.sort(refusedAppends);
-            byte[] payload = new byte[BlockFormat.PAYLOAD_BYTES];
             for (AppendRequest request : refusedAppends) {
-                ByteBuffer bytes = request.sliceBody();
-                while (bytes.hasRemaining()) {
-                    int count = Math.min(
-                            bytes.remaining(), BlockFormat.getRemainingPayloadBytes(request.offset + bytes.position()));
-                    bytes.get(payload, 0, count).position(Math.min(bytes.limit(), bytes.position() + Integer.BYTES));
-                    target.write(payload, 0, count);
-                }
+                byte[] payload = copyPayload(request);
+                target.write(payload, 0, payload.length);
             }
         } finally {
             memory.lock.lock();
@@ -138,6 +136,19 @@ final class UnacknowledgedAppends {
             requireNonNull(request.buffer).release();
         }
         refusedAppends.clear();
+    }
+
+    private static byte[] copyPayload(Request request) {
+        long startPosition = BlockFormat.toPosition(request.offset);
+        byte[] payload = new byte[(int) (BlockFormat.toPosition(request.offset + request.length) - startPosition)];
+        ByteBuffer bytes = request.sliceBody();
+        for (int index = 0; index < payload.length; ) {
+            int count = Math.min(
+                    bytes.remaining(), BlockFormat.getRemainingPayloadBytes(request.offset + bytes.position()));
+            bytes.get(payload, index, count).position(Math.min(bytes.limit(), bytes.position() + Integer.BYTES));
+            index += count;
+        }
+        return payload;
     }
 
     private void recordAcknowledgment(AppendRequest request) {
@@ -175,12 +186,17 @@ final class UnacknowledgedAppends {
             if (failure == null) {
                 session.refusal = length == 0 ? session.refusal : null;
                 recordAcknowledgment(this);
+                file.setUnconfirmedBytes(0);
             } else if (firstFailure == null) {
                 if (failure.code == ErrorCode.NO_SPACE) {
                     session.refusal = failure;
                     session.refusalExpiryNanos = System.nanoTime() + REFUSAL_NANOS;
                 }
-                firstFailure = failure;
+                if (file.unconfirmedBytes == 0) {
+                    firstFailure = failure;
+                } else if (file.isUsable()) {
+                    file.refusedPayload = copyPayload(this);
+                }
             }
             if (buffer != null && failure != null && hasRefusedBytes() && file.isUsable()) {
                 refusedAppends.add(this);

@@ -183,11 +183,23 @@ class RefusedWriteTest {
     }
 
     @Test
-    void reportsRefusalOfSmallFileAtClose() throws IOException {
+    void keepsRefusedSmallFileAndReportsNextRefusal() throws IOException {
         node.maxFileBytes = 0;
-        SpillOutputStream output = session.createFile().openOutputStream();
-        output.write(1);
-        assertThatThrownBy(output::close).isInstanceOf(CapacityExceededException.class);
+        SpillFile file = session.createFile();
+        try (SpillOutputStream output = file.openOutputStream()) {
+            output.write(expected, 0, 100_000);
+        }
+        assertThat(session.getStatistics().writtenBytes().getTotal()).isEqualTo(100_000);
+        SpillOutputStream nextOutput = session.createFile().openOutputStream();
+        nextOutput.write(1);
+        assertThatThrownBy(nextOutput::close).isInstanceOf(CapacityExceededException.class);
+
+        // These writers need all of the memory.
+        node.maxFileBytes = Integer.MAX_VALUE;
+        for (int index = 0; index < 3000; index++) {
+            session.createFile().openOutputStream().write(expected, 1, 3000);
+        }
+        assertThat(file.openInputStream()).hasBinaryContent(Arrays.copyOf(expected, 100_000));
     }
 
     /** The other session's thread needs the buffers that hold the refused bytes. */

@@ -45,6 +45,19 @@ class SpillSessionTest {
     }
 
     @Test
+    void closesSmallFileWithoutWaitingForNode() throws IOException {
+        node.delaysAppendReplies = true;
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            SpillFile file = session.createFile();
+            try (SpillOutputStream output = file.openOutputStream()) {
+                output.write(expected);
+            }
+            assertThat(node.requests).extracting(FrameHeader::type).doesNotContain(MessageType.PING);
+            assertThat(file.openInputStream()).hasBinaryContent(expected);
+        }
+    }
+
+    @Test
     void batchesRecordsOfManyWriters() throws IOException {
         try (SpillSession session = SpillSession.open(node.socket, "task", new ClientMemory(64))) {
             List<SpillOutputStream> outputs = openWriters(session, 4096);
@@ -192,6 +205,8 @@ class SpillSessionTest {
         SpillFile file = session.createFile();
         try (SpillOutputStream output = file.openOutputStream()) {
             output.write(bytes);
+            // Otherwise the close of a small file does not wait.
+            output.sync();
         }
         return file;
     }

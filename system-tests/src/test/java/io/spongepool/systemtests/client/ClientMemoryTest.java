@@ -84,6 +84,24 @@ class ClientMemoryTest extends SharedClusterTest {
     }
 
     @Test
+    void deliversSmallFilesThatWereClosedWhileNodeWasDown() throws IOException {
+        List<SpillFile> files = new ArrayList<>();
+        int[] lengths = {1, 4092, 300_000, 1_000_000};
+        owner.kill();
+        try {
+            for (int length : lengths) {
+                files.add(TestFiles.writeFile(session, length, length));
+            }
+        } finally {
+            owner.start();
+        }
+        for (int index = 0; index < lengths.length; index++) {
+            TestFiles.verifyFile(files.get(index), lengths[index], lengths[index]);
+        }
+        assertThat(owner.getMetric("READ_BYTES_TOTAL")).isGreaterThan(MIB);
+    }
+
+    @Test
     void returnsSharedMemoryOfIdleSession() throws IOException {
         Path nodeMappings = Path.of("/proc/" + owner.getProcessId() + "/maps");
         SpillFile file = TestFiles.writeFile(session, 1, 40 * MIB);
