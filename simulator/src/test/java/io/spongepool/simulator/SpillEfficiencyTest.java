@@ -8,6 +8,7 @@ import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.ReadMode;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Metric;
+import io.spongepool.protocol.Tier;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;
@@ -63,6 +64,25 @@ class SpillEfficiencyTest {
         assertThat(figures.get("speedup of the mean task")).isGreaterThan(3.2);
         assertThat(figures.get("disk writes per spilled byte") + figures.get("disk reads per spilled byte"))
                 .isLessThan(1.1);
+    }
+
+    @Test
+    void usesTheMemoryOfFewLendersAmongManyDisks() {
+        var scenario = new ScaleScenario(
+                ScaleScenarios.createList(
+                        12,
+                        index -> new ScaleScenario.Worker(
+                                new Hardware(index < 9 ? 0 : 1L << 30, 1L << 36, DISK_RATE), ScaleScenario.Job.NONE)),
+                1,
+                12,
+                CHUNK_BYTES,
+                48,
+                LINK_RATE,
+                Duration.ofSeconds(50),
+                List.of(new ScaleScenario.Task(0, 100_000_000)));
+
+        assertThat(ScaleSimulation.run(scenario, 1).get("share of " + Tier.REMOTE_DISK))
+                .isZero();
     }
 
     @Test

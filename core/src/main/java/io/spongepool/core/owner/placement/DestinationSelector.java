@@ -50,6 +50,7 @@ public final class DestinationSelector {
         long priority = getPriority(session);
         Set<String> usable = new HashSet<>();
         Set<String> admitting = new HashSet<>();
+        Set<String> lenders = new HashSet<>();
         Set<String> withMemory = new HashSet<>();
         int congestionVotes = 0;
         long diskBytesPerSecond = 0;
@@ -67,6 +68,9 @@ public final class DestinationSelector {
             if (busyAllowed || priority >= holder.getLoad().minPriority()) {
                 admitting.add(machine);
 
+                if (holder.getLoad().lendLimitBytes() >= slotBytes) {
+                    lenders.add(machine);
+                }
                 if (request.fitsMemoryOf(holder)) {
                     withMemory.add(machine);
                 }
@@ -74,11 +78,12 @@ public final class DestinationSelector {
         }
         boolean congested = congestionVotes >= 0;
         int count = Math.min(maxCount, admitting.size());
-        boolean hasMemory = withMemory.size() >= 2 && 2 * withMemory.size() >= count;
+        // The last free slots of mostly full lenders go to wide stripes that mix tiers, not to mirrors.
+        boolean hasMemory = withMemory.size() >= 2 && 2 * withMemory.size() >= Math.min(count, lenders.size());
         // Narrow stripes have more parity, which is worth a saved read but not the time of contended disks.
         if (count < Math.min(maxCount, usable.size() - usable.size() / 4)) {
             count = 0;
-        } else if (hasMemory && !congested) {
+        } else if (hasMemory && (!congested || context.settings.isTierOrderStrict())) {
             count = Math.min(count, withMemory.size());
         }
         return new StripeOffer(Math.max(0, count - 1), hasMemory, congested, diskBytesPerSecond);
