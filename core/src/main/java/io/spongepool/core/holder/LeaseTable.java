@@ -14,7 +14,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,7 @@ final class LeaseTable {
     PeerMessage reconcile(NodeInfo owner, PeerMessage.Renew renew, Load load) {
         Lease lease = renewLease(owner, renew.ownerId(), renew.leaseMillis());
         lease.horizon = Math.max(lease.horizon, renew.horizon());
+        freeUnreliableOrphans(lease, renew);
         if (renew.start() > renew.horizon()
                 || (SequenceDigest.compute(lease.copies, renew.start(), renew.horizon(), HeldCopy::isInMemory)
                                 == renew.digest()
@@ -89,6 +92,23 @@ final class LeaseTable {
             for (HeldCopy copy : lease.copies.values()) {
                 copy.writeBackFailed |= copy.isStored() && addresses.contains(copy.address);
             }
+        }
+    }
+
+    /**
+     * Inventories omit unreliable copies, so an owner whose delete was lost would never repeat it. A digest that matches
+     * the other copies proves that the owner has given these up.
+     */
+    private void freeUnreliableOrphans(Lease lease, PeerMessage.Renew renew) {
+        if (renew.start() > renew.horizon() || lease.copies.values().stream().noneMatch(HeldCopy::isUnreliable)) {
+            return;
+        }
+        NavigableMap<Long, HeldCopy> copies = lease.copies.subMap(renew.start(), true, renew.horizon(), false);
+        NavigableMap<Long, HeldCopy> reliableCopies = new TreeMap<>(copies);
+        reliableCopies.values().removeIf(HeldCopy::isUnreliable);
+        if (SequenceDigest.compute(reliableCopies, renew.start(), renew.horizon(), HeldCopy::isInMemory)
+                == renew.digest()) {
+            copies.values().stream().filter(HeldCopy::isUnreliable).toList().forEach(store::free);
         }
     }
 
