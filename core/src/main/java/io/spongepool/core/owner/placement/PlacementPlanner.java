@@ -104,7 +104,10 @@ public final class PlacementPlanner {
         double plainCost = 2 * transferCost + getReadCost(snapshot, Tier.LOCAL_DISK);
         double copyCost =
                 transferCost + 1.0 / snapshot.linkBytesPerSecond() + getReadCost(snapshot, Tier.REMOTE_MEMORY);
-        return snapshot.cleanCopyPossible() && copyCost < plainCost
+        // Beside a disk that is nearly as fast as the link, a copy saves less than its CPU time costs.
+        return snapshot.cleanCopyPossible()
+                        && copyCost < plainCost
+                        && isCleanCopyCheaper(snapshot.linkBytesPerSecond(), local.bytesPerSecond())
                 ? new Choice(Action.LOCAL_WITH_CLEAN_COPY, local, copyCost)
                 : new Choice(Action.LOCAL, local, plainCost);
     }

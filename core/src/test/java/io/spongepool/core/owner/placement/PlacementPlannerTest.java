@@ -23,6 +23,7 @@ class PlacementPlannerTest {
         without one the holders are faster  | OPEN disk 150          | BACKED_UP memory 200      | 900 | 1000 | backlog        | WAIT
         at the peak every chunk has a copy  | OPEN disk 150          | CLOSED memory 200 busy    | 0   | 1000 | backlog copy   | LOCAL_WITH_CLEAN_COPY
         unless the link is slower           | OPEN disk 2000         | CLOSED memory 200 busy    | 900 | 0    | backlog copy   | LOCAL
+        or hardly faster                    | OPEN disk 900          | CLOSED memory 200 busy    | 900 | 0    | backlog copy   | LOCAL
         many disks read faster than one     | OPEN disk 150          | OPEN disk 600             | 900 | 0    | -              | STRIPE
         a far faster disk goes first        | OPEN disk 5000         | OPEN memory 1000          | 0   | 0    | -              | LOCAL
         even if other jobs use it           | OPEN disk 5000 busy    | OPEN memory 1000          | 0   | 0    | backlog        | LOCAL
