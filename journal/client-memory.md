@@ -51,3 +51,17 @@ to 470:
 **The goal of twice the time of 100 runs is missed**: it is 2.5 times at 1,000 runs and 6 times at 10,000. Each 4 KiB is one
 request, at 18 µs, and the profiles of both sides are flat. Even four times the memory does not reach the goal. Requests that
 carry many files' ranges, and a node that serves them without a callback chain for each, are untried.
+
+## Calls longer than a stream's share
+
+With 2,000 readers and calls of 64 KiB, as the adapters make, each call was eight requests of 8 KiB. Such a call is now read ahead whole, for
+the readers whose turn comes next, and its last block moves to a page of its own. Seconds to read 1,000 MiB from remote memory on a quiet
+VM with 8 cores, warm rounds; the nodes differ too:
+
+| | 100 runs, 4 KiB calls | 2,000, 64 KiB | 32, 1 MiB | 10,000, 4 KiB |
+|---|---|---|---|---|
+| cb174c9 | 0.81, 0.63, 0.64 | 5.7, 4.7 | 0.67, 0.59, 0.60 | 3.4, 3.5 |
+| Whole calls | 0.83, 0.66, 0.61 | 1.5, 1.2 | 0.57, 0.62, 0.40 | 6.0, 6.5 |
+
+On the same new nodes, the last column took 3.9 to 4.6 s with the old client and 4.8 to 5.0 s with the new one, so calls of up to 8 KiB
+keep the old rule. **10,000 runs still miss the goal**: they are 250,000 requests and 130,000 gets.

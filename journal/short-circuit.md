@@ -35,6 +35,41 @@ that spills 1,900 bytes from 1.4 s into 17 s. Three caches for small files (two 
 - Without the cache, a file of 250 KB was three appends, and kept a staging slot of 1 MiB. A Pig test found the lost capacity. The first
   buffer now has the stream's whole share.
 
+- **Deleting the cache went too far.** Beyond the grant, each close of a small file became a round trip: 10,000 files of 100 KB took
+  5.3 to 5.9 s to write to remote memory against 1.8 to 2.0 s. The close without a wait is back (1.6 to 1.7 s); reads from
+  the client's copy and the read-ahead of unread files are not.
+- A new JVM needs 0.5 ms for each class. Loading those of the first write on a second thread took a spill of 4 KiB from
+  16-18 ms to 9.5-10.1, and one of 16 MiB from 33 ms to 18-24 (local files: 0.3-1.0 and 8-13).
+
 ## Results
 
-RESULTS
+A quiet VM with 8 cores, in ms. The sweeps ran once, with three tasks for each row of `small`, and before the last two changes
+named below. These VMs supply untouched memory slowly, which explains the long times on both sides of some rows.
+
+| Sweep | Local files | Spongepool |
+|---|---|---|
+| `small`, new JVM: 4 KiB; 1 MiB; 16 MiB; 256 MiB | 14; 14; 24; 193 | 13; 14; 35; 234 |
+| 4,096 files of 4 KiB; of 64 KiB; of 64 KiB in turn | 458; 647; 555 | 127; 283; 156 |
+| 4,096 writers | 2,012 | 3,242 |
+| `call-size`: 16 B; 256 B; 4 KiB; 64 KiB; 1 MiB | 1,460; 1,637; 3,890; 1,240; 4,143 | 1,136; 1,000; 4,787; 1,145; 3,856 |
+| `threads`, 2 GiB: 1; 2; 4; 8; 16 | 2,777; 808; 411; 237; 238 | 5,194; 857; 598; 506; 496 |
+
+The two later changes are the class loading above, and extents that double up to 256 KiB. A loop that alternates the two sides in
+one JVM then gave:
+
+| | Local files | Spongepool |
+|---|---|---|
+| 4,096 writers with calls of 4 KiB | 2,160; 1,866; 1,600 | 1,752; 1,698; 1,440 |
+| 2 GiB, one thread | 1,442; 1,195; 1,070; 1,469 | 1,294; 1,292; 1,058; 1,045 |
+| 8 threads | 294; 240; 238; 220 | 463; 282; 309; 276 |
+| 16 threads | 344; 260; 261; 197 | 471; 330; 307; 271 |
+
+**With all cores busy, the goal of 1.2 times is missed.** No idle core then hides the deletion, the checksums add 15%, and at 7 GiB/s
+the writers wait 4 to 49 ms for grants.
+
+## Sessions that stall
+
+Buffers of unanswered appends cannot be evicted, and each session could hold 2 MiB, so 80 sessions on a paused node took the JVM's
+64 MiB. Shrinking buffers with the free memory was worked out and rejected: it only delays the end. The last eighth now goes only to
+sessions that hold less than their part of it. Refused bytes reach an overflow stream on a thread of their own session, because
+clearing the evicting thread's interrupt status would leave a later interrupt, and a stream that blocks.

@@ -1,5 +1,7 @@
 # Spark tasks with small spills
 
+The [short circuit](short-circuit.md) has since replaced the heap files that this entry chose.
+
 ## Problem
 
 Jobs whose spills fit in the page cache were [up to 57% slower](spark-promise-check.md) with the agent. One store that writes

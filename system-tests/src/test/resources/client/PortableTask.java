@@ -10,7 +10,7 @@ import java.util.Random;
 
 /** A task for Java 8 and later. It waits for a line of input between its write and its read. Argument: the socket. */
 public final class PortableTask {
-    private static final int STEP_COUNT = 300;
+    private static final int STEP_COUNT = 500;
 
     public static void main(String[] arguments) throws IOException {
         byte[] expected = new byte[100_003];

@@ -100,7 +100,8 @@ final class ReadPipeline extends BufferHolder {
         int targetBytes = computeTargetBytes();
         int callBytes = runEndOffset == 0 ? session.firstCallBytes : lastCallBytes;
         int rangeBytes = computeRangeBytes(targetBytes);
-        long limitOffset = runEndOffset + Math.max(rangeBytes, targetBytes - rangeBytes);
+        int nextCallBytes = runEndOffset == 0 ? callBytes : callBytes & -PAGE_BYTES;
+        long limitOffset = runEndOffset + Math.max(nextCallBytes, Math.max(rangeBytes, targetBytes - rangeBytes));
         boolean byCall = isLongCall(callBytes, targetBytes);
         if (byCall) {
             limitOffset =
@@ -159,7 +160,7 @@ final class ReadPipeline extends BufferHolder {
 
     /** Such a call is read ahead exactly, so that the stream holds little afterwards. */
     private static boolean isLongCall(int callBytes, int targetBytes) {
-        return callBytes > Math.max(PAGE_BYTES, targetBytes / 2);
+        return callBytes > Math.max(2 * PAGE_BYTES, targetBytes / 2);
     }
 
     @Override
