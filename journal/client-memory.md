@@ -63,5 +63,6 @@ VM with 8 cores, warm rounds; the nodes differ too:
 | cb174c9 | 0.81, 0.63, 0.64 | 5.7, 4.7 | 0.67, 0.59, 0.60 | 3.4, 3.5 |
 | Whole calls | 0.83, 0.66, 0.61 | 1.5, 1.2 | 0.57, 0.62, 0.40 | 6.0, 6.5 |
 
-On the same new nodes, the last column took 3.9 to 4.6 s with the old client and 4.8 to 5.0 s with the new one, so calls of up to 8 KiB
-keep the old rule. **10,000 runs still miss the goal**: they are 250,000 requests and 130,000 gets.
+The last column was a loss. Alternating on the same new nodes, at a slower time of that VM, it took 5.3 to 6.0 s with the old client,
+7.5 and 7.8 s with whole calls, and 5.2 to 6.1 s once calls of up to 8 KiB kept the old rule. **10,000 runs still miss the goal**: they are
+250,000 requests and 130,000 gets.

@@ -252,6 +252,7 @@ public final class SpillSession implements Closeable {
         }
     }
 
+    /** A write then fails unless the node reads the pipe. */
     private static void closeReadEnd(Closeable readEnd) throws IOException {
         readEnd.close();
     }
