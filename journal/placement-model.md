@@ -44,6 +44,22 @@ One run each. In 9205 everything fits in local memory, so placement has little l
 unwritten bytes than a local file, and 4 KiB reads pass through it. In 9206 two tasks share a disk, and the earlier one
 gains what the later one loses.
 
+## Fast disks
+
+Reduced `fast-disk`, one run each; local files take 5.4 to 5.6 s (mean task 2.7 to 3.0 s). Owners measured about half their
+disks' rate, so the link seemed faster, and clean copies doubled the CPU time. A local chunk now gets a clean copy only if
+the link is over twice as fast as the disk.
+
+| | Slowest (mean), s | Network bytes for each byte | CPU s/GiB |
+|---|---|---|---|
+| cb174c9, 8-core VM | 5.06 (3.3) | 0.41 | 18 |
+| Costs, VM | 11.4 (7.6), 10.2 (6.9) | 1.14, 1.01 | 43, 39 |
+| With that rule, VM | 9.5 (6.7) | 0.74 | 36 |
+| With that rule, 32 cores | 5.0 (2.9); worst task 0.42x | 0.76 | 31 |
+
+**Open:** the CPU time is still twice cb174c9's, and it bounds the run on the VM. The share of placement, encoding and the disk
+scheduler in it was not measured.
+
 ## Not done
 
 - The constants are not halved. Choosing paths and holders has 6 where it had 5, and the order adds 2. The working set's 11

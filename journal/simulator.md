@@ -109,6 +109,8 @@ system calls below `SegmentStore`. What the stricter checks and the real store f
 | 1029, once P4 no longer excused degraded stripes | An append was refused for space that was reserved for a repair |
 | 931 | The same for space that queued writes were about to take |
 | 345 | The only message that freed an owner's last clean copies was lost, and they outlived P5's 60 s |
+| 926, 1779 | A copy on an unreliable disk was left out of the inventory, so a lost delete was never repeated (P5) |
+| True size | Stripes waited for parity that was queued behind a holder's backlog of writes |
 | `ReleaseBudgetTest` | On a very slow disk, pieces outlasted the rate samples. A measured rate also needs a margin; it is 1/16 |
 | `MergeTest` | A holder's read-ahead hits made it look fast, so equally busy disks caused 2.4% of rebuilds |
 

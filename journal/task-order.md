@@ -50,7 +50,8 @@ Wrong guess: that largest first would win. It shortens the last task's read, by 
 Smallest first needs a fifth less memory, and its worst task gains 3.4x, not 2x.
 
 At true size (500 workers, 300 spills of 30 to 80 GB, 16 MiB chunks, the first model, no hints) the speedups were 3.59 and
-3.57 for the mean task, with no disk reads. With the production scheduler, 50 workers and hints they are 3.34 and 3.09.
+3.57 for the mean task, with no disk reads. With the production scheduler and hints they were 3.34 and 3.09 with 50 workers.
+Once awaited writes went ahead of the backlog, 15 workers gave 3.61 and 3.90. It has not run with 500 workers.
 
 ## What failed
 
@@ -59,6 +60,7 @@ At true size (500 workers, 300 spills of 30 to 80 GB, 16 MiB chunks, the first m
 | Waiting tasks pause when memory is short, for 75% of the read time that their clean copies have saved. Not committed | 30.6 s against 31.1 s with 15 workers, but 34.1 against 30.9 with 50. The disks that they free take parity and short extents |
 | Three times as many writers admitted | 46.6 s against 41.0 s |
 | 150 ms of stripes in flight, not 50 | Testbed: 37.3 s against 34.2 s |
+| Read-ahead windows that start small and grow. Not committed | 1 to 6% faster, but it split the extents that `DeviceSchedulerTest` requires |
 | A third of the read-ahead; half the write-through; 30 MB less lent | With 6.2 TB: 36.7, 43.3 and 36.9 s against 38.6 s |
 
 ## Measured on the testbed
@@ -75,10 +77,15 @@ so more are admitted. Local files take 104 (77) s.
 | Encoded chunks, the short circuit, no read-ahead among clean copies | | 33.2 (26.4) |
 | The same with hints | 36.1 (27.3) | 33.0 (22.5) |
 | Slow clean copies race the disk; the next window loads early | 34.2 (24.3), 34.3 (25.2) | 41.2 (32.0) at a load of up to 120 |
+| Awaited writes first; later changes to the disk scheduler and the encoding | 33.0 (23.2), 36.0 (27.6) | |
+
+On the VM, `peak` without hints took 41.4 (36.0) s. With hints `peak-12tb` took 32.9 (23.1), `busy-peak` 69.0 (47.6),
+`scan-peak` 82.2 (60.3) and `herd` 15.7 (9.6).
 
 ## What takes the rest
 
-The simulator has 29.4 s for the last row, so it is 15% too fast and misses the goal of 10%. It has no CPU cost, and does not
+The simulator has 30.4 s for the last row, 55.3 s for `busy-peak` and 12.3 s for `herd`. So it is 8 to 22% too fast and misses
+the goal of 10%. It has no CPU cost, and does not
 lose the owners' local memory, which the testbed's owners read back from disk (0.5 GiB with its read-ahead, 2 s of all disks).
 Of 34 s, 26 are the disks writing 1.08 bytes for each spilled byte, and 7 the largest task's read at the link's rate.
 
