@@ -34,6 +34,11 @@ machine of 2 cores sends plain bytes at 10 Gbit/s and compresses at the peak. An
 | Stored compression by itself (4778726) | 14.7, one run |
 | With the disk scheduler and the payload socket | 23.0, 17.4, 19.0, at 28 to 38 core-seconds per GiB, which saturates that VM |
 
+At full size on a 32-core VM, alternately: 30.6, 25.7 and 19.6 s at 4778726, and 27.7, 28.1 and 19.8 s at 18bf533. The host took
+180 to 270 core-seconds from the VM in each of the first four runs, and under 35 in the last two. Even those kept about 25 cores
+busy. Of 15 GiB, 9 went to the owners' disks, which were busy for 14 s each, while only 2.8 GiB were lent. A likely cause, not
+tested: the measured rate of stripes includes their wait for a core to compress on, so the planner prefers the local disk.
+
 ## The cipher
 
 - AES-128-GCM from Conscrypt does 8.7 GiB/s in 64 KiB blocks and 1.9 in 4 KiB blocks, where setting the key dominates.
@@ -77,9 +82,11 @@ the bytes from 64 KiB on. Pieces cost puts. Writing 10,000 files of 100 KB to te
 | cb174c9 | 19,800 | 2.0, 1.8 |
 
 The gap to cb174c9 is not the split or the payload socket, which changed nothing when it was off. That client sealed
-small files in the background.
+small files in the background. In one later series it took 1.6 and 1.5 s on the new nodes and 1.5 and 1.2 s on its own, where the
+new client took 4.6 s twice.
 
-**The goal for wide merges is missed.** 10,000 runs are 250,000 reads of 4 KiB and 130,000 gets of 8 KiB, and the profile is
+**The goal for wide merges is missed.** In `wide-merge` on that VM, 10,000 runs took 18.7 s and 100 took 2.0 s; cb174c9 took
+10.5 and 1.6 s. They are 250,000 reads of 4 KiB and 130,000 gets of 8 KiB, and the profile is
 flat. Decoding those gets inline took a fifth of the core executor's time, so they now run in batches; the VM's drift was larger
 than any gain from that.
 
