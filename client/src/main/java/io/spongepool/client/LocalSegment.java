@@ -56,6 +56,12 @@ final class LocalSegment {
         } else {
             path.delete();
         }
+        try {
+            // XFS allocates as much again ahead of writes that extend a file, and keeps that while the file is open.
+            file.setLength((long) maxPageCount * PAGE_BYTES);
+        } catch (IOException ignored) {
+            // Under a limit on file sizes, the file grows with its writes.
+        }
     }
 
     /**

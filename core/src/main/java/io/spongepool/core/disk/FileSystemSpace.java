@@ -17,6 +17,8 @@ final class FileSystemSpace {
     private long usableBytes;
 
     private long unlentBytes;
+    private long externalBytes;
+    private long lastExternalWriteNanos = Durations.NEVER;
 
     FileSystemSpace(DiskContext context, boolean spaceLags) {
         this.context = context;
@@ -44,6 +46,15 @@ final class FileSystemSpace {
         return bytes;
     }
 
+    /** Sets the bytes of tasks' own files, any of which may be on this file system. */
+    void setExternalBytes(long bytes) {
+        if (spaceLags && bytes > externalBytes) {
+            usableBytes -= bytes - externalBytes;
+            lastExternalWriteNanos = context.getNanos();
+        }
+        externalBytes = bytes;
+    }
+
     /** Files grow and shrink during the call, and the smaller of the two sums does not overstate the space. */
     void addSample(SegmentFiles.Sample sample, long initialOccupiedBytes) {
         long sampledBytes = sample.freeBytes() + Math.min(initialOccupiedBytes, sumOccupiedBytes());
@@ -54,11 +65,13 @@ final class FileSystemSpace {
     }
 
     private long sumRecentBytes() {
-        return context.segmentsById.values().stream()
-                .filter(segment -> segment.volume.space.equals(this)
-                        && context.getNanos() - segment.lastAppendNanos < MAX_LAG_NANOS)
-                .mapToLong(segment -> segment.occupiedBytes)
-                .sum();
+        long recentExternalBytes = context.getNanos() - lastExternalWriteNanos < MAX_LAG_NANOS ? externalBytes : 0;
+        return recentExternalBytes
+                + context.segmentsById.values().stream()
+                        .filter(segment -> segment.volume.space.equals(this)
+                                && context.getNanos() - segment.lastAppendNanos < MAX_LAG_NANOS)
+                        .mapToLong(segment -> segment.occupiedBytes)
+                        .sum();
     }
 
     private long getBytesAbove(long reserveBytes) {

@@ -179,7 +179,10 @@ public final class SegmentStore implements DiskStore {
                         resident -> {
                             for (int index = 0; index < slots.size(); index++) {
                                 if (!resident[index]) {
-                                    markEvicted(segment, slots.get(index).toRange());
+                                    Range range = slots.get(index).toRange();
+                                    markEvicted(segment, range);
+                                    // Its other pages may still be cached, and no reclaim would drop them later.
+                                    context.dropper.evictRange(segment, range, false, () -> {});
                                     evictedAddresses.add(slots.get(index).encode());
                                 }
                             }
@@ -217,6 +220,7 @@ public final class SegmentStore implements DiskStore {
     @Override
     public void setExternalBytes(long bytes) {
         context.writer.setExternalBytes(bytes);
+        context.spacesById.values().forEach(space -> space.setExternalBytes(bytes));
     }
 
     @Override
@@ -288,12 +292,17 @@ public final class SegmentStore implements DiskStore {
 
     @Override
     public long getAvailableBytes() {
+        return Math.min(getFileSystemBytes(), context.writer.getUnallocatedBytes());
+    }
+
+    @Override
+    public long getFileSystemBytes() {
         return sumOverHealthySpaces(FileSystemSpace::getAvailableBytes);
     }
 
     @Override
     public long getLendableBytes() {
-        return sumOverHealthySpaces(FileSystemSpace::getLendableBytes);
+        return Math.min(sumOverHealthySpaces(FileSystemSpace::getLendableBytes), context.writer.getUnallocatedBytes());
     }
 
     @Override
@@ -427,7 +436,7 @@ public final class SegmentStore implements DiskStore {
         for (FileSystemSpace space : context.spacesById.values()) {
             sum += Volume.isAnyHealthy(space.volumes) ? value.applyAsLong(space) : 0;
         }
-        return Math.min(sum, context.writer.getUnallocatedBytes());
+        return sum;
     }
 
     private Segment getSegment(DiskAddress slot) {

@@ -20,6 +20,9 @@ public final class Capacity {
 
     private static final int SMALL_SPILL_RESERVE_DIVISOR = 32;
 
+    /** Tasks' files cannot leave a disk that fills up, so they get at most a tenth of its free space. */
+    private static final int TASK_SPACE_DIVISOR = 10;
+
     private final NodeContext context;
     private final DiskStore disk;
     private final CachedSlots localMemory;
@@ -127,7 +130,10 @@ public final class Capacity {
     public long getGrantableBytes() {
         long burstBytes = disk.isContended() ? writeQueue.getIdleDiskBurstBytes() : writeQueue.getBurstBytes(true);
         // Samples of the free space lag behind tasks' writes, so their files are subtracted again.
-        long diskBytes = getLendableDiskBytes() - taskBytes.allocatedBytes();
+        long diskBytes = Math.min(
+                        getLendableDiskBytes(),
+                        disk.getFileSystemBytes() / TASK_SPACE_DIVISOR - taskBytes.getUnallocatedBytes())
+                - taskBytes.allocatedBytes();
         long memoryBytes = getPoolFreeBytes() - poolLimitBytes / SMALL_SPILL_RESERVE_DIVISOR;
         // Where no other node could take the bytes sooner, the kernel may throttle the task as it does a local file.
         boolean diskIsFastest = context.settings.getSeeds().isEmpty()

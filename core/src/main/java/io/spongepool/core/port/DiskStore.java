@@ -74,6 +74,9 @@ public interface DiskStore extends ChunkStore {
     /** Returns the usable space in healthy directories. It reflects a write or a free as soon as that call returns. */
     long getAvailableBytes();
 
+    /** Returns what {@link #getAvailableBytes} would be without the size cap. */
+    long getFileSystemBytes();
+
     /** Returns the part of {@link #getAvailableBytes} that other nodes' chunks may take. */
     long getLendableBytes();
 

@@ -194,6 +194,18 @@ class DiskFaultTest extends StoreTestBase {
     }
 
     @Test
+    void subtractsTasksFilesThatFreeSpaceDoesNotYetShow() {
+        disk.spaceLags = true;
+        disk.sizeBytes = 1000 * MIB;
+        startStore(disk);
+
+        store.setExternalBytes(300 * MIB);
+        clock.runForMillis(30_000);
+
+        assertThat(store.getAvailableBytes()).isEqualTo(700 * MIB);
+    }
+
+    @Test
     void keepsSlotUntilItsReadEnds() {
         startStore(disk);
         List<Long> addresses = writeSlots(1, MIB, 1);

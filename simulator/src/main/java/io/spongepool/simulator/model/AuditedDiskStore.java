@@ -145,6 +145,11 @@ final class AuditedDiskStore implements DiskStore {
     }
 
     @Override
+    public long getFileSystemBytes() {
+        return store.getFileSystemBytes();
+    }
+
+    @Override
     public long getLendableBytes() {
         return store.getLendableBytes();
     }
