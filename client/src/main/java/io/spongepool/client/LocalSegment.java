@@ -3,6 +3,7 @@ package io.spongepool.client;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.util.BitSet;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -56,11 +57,18 @@ final class LocalSegment {
         } else {
             path.delete();
         }
+    }
+
+    /** XFS allocates as much again ahead of writes that extend a file, and keeps that while the file is open. */
+    void preventSpeculativeAllocation() {
         try {
-            // XFS allocates as much again ahead of writes that extend a file, and keeps that while the file is open.
-            file.setLength((long) maxPageCount * PAGE_BYTES);
+            if (Files.getFileStore(path.getAbsoluteFile().toPath().resolveSibling("."))
+                    .type()
+                    .equals("xfs")) {
+                file.setLength((long) maxPageCount * PAGE_BYTES);
+            }
         } catch (IOException ignored) {
-            // Under a limit on file sizes, the file grows with its writes.
+            // The file then grows with its writes.
         }
     }
 

@@ -297,7 +297,12 @@ final class LocalStore {
 
     private boolean tryAddSegment(File path, int pageCount, boolean shared) {
         try {
-            segments.add(new LocalSegment(path, pageCount, shared));
+            LocalSegment segment = new LocalSegment(path, pageCount, shared);
+            // A small spill has one segment, and is spared the look-up of the file system.
+            if (!segments.isEmpty()) {
+                segment.preventSpeculativeAllocation();
+            }
+            segments.add(segment);
             return true;
         } catch (IOException e) {
             return false; // As in a container that does not mount the directory.

@@ -14,7 +14,8 @@ public final class ReportTable {
     private static final String DISK_GROUP_PREFIX = "disk_seeks.";
 
     /** The measurements that only faults and other jobs produce. */
-    private static final Pattern PRINTED_MEASUREMENTS = Pattern.compile("disk_job_[^.]*|(own_task|reclaim|repair)_.*");
+    private static final Pattern PRINTED_MEASUREMENTS =
+            Pattern.compile("disk_job_[^.]*|(own_task|reclaim|repair|writer_job)_.*");
 
     private final StringBuilder text = new StringBuilder();
 

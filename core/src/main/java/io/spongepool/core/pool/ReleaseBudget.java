@@ -68,7 +68,7 @@ final class ReleaseBudget {
 
     /** Returns the part of the kernel's limit for other jobs. It shortens bursts, so there is none without writers. */
     private long getReservedBytes() {
-        long burstBytes = Math.min(getThrottleBytes() / 5 * 3, getBackingBytes() / BACKING_TO_BURST_RATIO);
+        long burstBytes = Math.min(getThrottleBytes() / 3 * 2, getBackingBytes() / BACKING_TO_BURST_RATIO);
         return disk.hasOtherWriters() ? Math.max(getThrottleBytes() / 100 * MIN_RESERVED_PERCENT, burstBytes) : 0;
     }
 

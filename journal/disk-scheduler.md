@@ -1,0 +1,127 @@
+# One scheduler for each disk
+
+## Problem
+
+The store had eleven thread pools and four watchdogs for each directory, none of which ran in the simulator. Write-back and
+read-ahead submitted to one disk independently, each chunk opened its file, and errors were classified in three places.
+Cases on real hosts found lost chunks after `EMFILE` and on a full thin volume, twice the space on XFS, a full btrfs, and pages
+that a reclaim left cached.
+
+Unless stated, testbed figures are one run each with 9 owners and 6 lenders on an 8-core VM, which they keep about 75% busy.
+
+## Structure
+
+`core.disk` has the state machines, and `SegmentFiles` the system calls. A cached write or read still takes one thread hop and
+one copy. Write-back and loads take two, to submit and to wait. One thread does all waits of a directory in order, because the
+kernel reports a write error once for the whole file: with two waiters, the piece that failed could report success.
+
+## Errors
+
+| Question | Options | Choice |
+|---|---|---|
+| What frees a held copy | `ENOENT` and `EIO`; only a wrong checksum | The checksum. A path can vanish with an unmount, and `EIO` can be a reset. An unreadable copy leaves the inventory, so its owner repairs and then deletes it |
+| `EMFILE`, `ENOMEM` | Pass up; repeat in the store | Repeat. No caller then needs a rule for them |
+| When a disk is trusted again | A larger test write; real writes that wait for the device | The second. The first test write already reached the device, and passed because XFS reused a block that the thin pool had |
+| A directory that cannot be listed at a restart | Drop its chunks; keep them as unreliable | Keep. Before, a later listing deleted them |
+| Own chunks on a failed only disk | Make a stripe of the stored bytes; return them to staging | Staging. Local chunks are not encrypted, and placement exists already |
+
+## Extents and queue depth
+
+With the same placement as before, the scheduler alone gave:
+
+| | Before | Scheduler |
+|---|---|---|
+| `peak`: slowest; mean (s) | 42.3; 34.0 | 44.3; 35.7 |
+| `peak`: seeks; GiB read | 10,566; 1.6 | 8,784; 2.0 |
+| `busy-peak`: slowest; mean (s) | 101.9; 79.0 | 92.2; 75.7 |
+
+So it gained nothing at the peak by itself. With the cost-based placement, `peak` took 39.5 and 42.3 s and read up to 1.3 GiB.
+The cause was in the store: a drop that left a page was repeated over 2 MiB, which took pooled neighbors with it. Since only a
+reclaim may do that, `peak` took 33.9 s twice (mean 25.3 and 23.8), with 0.6 GiB read and 5,500 seeks. The disks are then busy for 83% of the
+run and transfer for 75%, against a target of 95%. Without the use of spare memory it took 35.9 s, which is within the noise.
+The remaining reads were not explained. In a trace on an overloaded VM, up to half of the lenders' reads were of pool pages that
+had left the cache unnoticed, and those get no read-ahead.
+
+Wrong guess: that a deep queue gets three quarters of a busy disk. The kernel's write-back throttling shrinks the depth of
+buffered writes whenever reads take over 75 ms. One writer beside one reader of 1 MiB, on a disk of 15 MiB/s, 8 s each:
+
+| Writer | Its MiB/s | The reader's |
+|---|---|---|
+| Pieces of 256 KiB, started without a wait: 2; 3; 4; 14 in flight | 4.3; 5.5; 5.1; 5.2 | 8.7; 7.7; 8.1; 7.6 |
+| One waiting call of 0.75; 1; 1.5; 3.5 MiB | 5.7; 5.9; 6.8; 6.7 | 7.6; 7.5; 6.7; 6.7 |
+| `O_DIRECT`, 3.5 MiB | 11.0 | 3.3 |
+
+A shared disk therefore gets one waiting call for each turn. `O_DIRECT` was not built: it cannot write pages that are already
+dirty, would hold extents in the node's own memory until they are written, and evades the host's protection of readers. That
+puts the limit of `busy-peak` near 55 s, or 3.5x. It took 82.8 s with the waiting calls and the first cost-based placement, and
+66.8 s once short extents waited one turn for more bytes and tasks were served in order. These were not timed apart. A later run took 66.3 s.
+
+## Other jobs on a lender
+
+A lender fills at over its disk's 150 MiB/s, which a blkio throttle enforces.
+
+| Variant | Median `fsync` of another job (ms) |
+|---|---|
+| Idle | 2 to 3 |
+| Shallow queue | 280: the kernel's flusher runs |
+| And unwritten bytes below the flusher's threshold | 43 to 79: the throttle's period is used up, whatever the depth |
+| And paced at 90% | 6 and 7 |
+
+Its buffered write of 500 MiB fell from 4.1 s to between 1.4 and 2.8 s, against 0.15 s when idle. The rest is not the dirty limit:
+the writer was on its core for 1.57 of 1.59 s, at an even 320 MiB/s, which is how fast these VMs supply untouched pages. With pages
+touched beforehand, 450 MiB took 0.13 s and the last 50 MiB were throttled, so the reserve went from 60 to 67%.
+
+Leaving that part of the dirty limit costs bursts. In the simulator, speedup of the slowest 1% and of the mean task:
+
+| | No reserve | Always reserved |
+|---|---|---|
+| `herd`, 50 nodes | 7.38; 6.52 | 6.03; 4.88 |
+| `peak`, 15 nodes | 3.39; 3.19 | 3.47; 3.28 |
+| `busy-peak`, 15 nodes | 5.36; 5.15 | 5.35; 4.95 |
+
+So the reserve applies only after the device's counters have shown another writer. The first writer after five quiet minutes
+still meets a full dirty limit.
+
+## Space
+
+| File system | Fault | Tried | Result |
+|---|---|---|---|
+| XFS | A file that is reopened keeps twice its length | One descriptor until the segment is sealed | 3,838 of 3,845 MiB stored |
+| XFS | Open segments passed `disk.size` | Sealing the longest ones near a limit. Setting the length first was not built: it also ends the allocation ahead that keeps slow streams contiguous | Within the cap |
+| XFS | Tasks' own files stay open, and took twice their size | Their length is set first, and they get a tenth of the free space | 3,455 MiB of chunks and 376 MiB in those files, of 3,845 |
+| btrfs | Written bytes stay free until a commit | A rise counts only beyond the recent writes, tasks' own included | 1,024 of 1,024 MiB of reserve left |
+
+The btrfs rule is not used everywhere, because it would make each temporary dip on XFS last for 70 s.
+
+## Page cache
+
+- Drops are verified with `mincore`, and repeated with ranges widened to 256 KiB and 2 MiB. A reclaim of 20 KiB chunks now leaves
+  0 of 238 MiB.
+- Slots that were read stay in spare pool memory. Six passes over 300 MiB read the disk once.
+- Wrong guess: checking a clean copy by reading its first byte. The read kept that page alive, and 45 MiB stayed counted. It uses
+  `mincore` now.
+
+## The multi-generation LRU
+
+A C model under qemu without KVM: Debian's 6.12, XFS, a cgroup v2 of 1,200 MiB. A process takes all but 12 MiB of what the model
+leaves, at about 100 MiB/s. One to two runs each.
+
+| Disk (MB/s) | Dirty (MiB) | The model writes back at once | It does nothing |
+|---|---|---|---|
+| 5 | 140 | Both killed, in one of two runs | Both killed |
+| 5 | 30 | Nobody | The model killed |
+| 5 | 8 | Nobody | Nobody |
+| 40 | 140 | Nobody | Nobody |
+| 40 | 30 | Nobody | The model killed |
+| 40 | 8 | Nobody | Nobody |
+
+With write-back, a kill happened only where the disk needed longer for the dirty bytes than the process for the clean ones. So
+on such a kernel the dirty limit is the available memory times the disks' rate over 4 GiB/s. A paused node writes nothing, and
+is not covered. With real nodes and lent chunks on disks of 5 and 2 MB/s, the node had 2 and 6 MiB dirty, against 39 and 32 MiB for
+cb174c9. Neither build got a process killed: emulated tasks write and grow too slowly. So only the model supports the bound.
+
+## Reclaim on busy disks
+
+A reclaim's writes get eight times the reads' time and turns of 2 s. `reclaim-small`, variant `all-busy`, returned all memory in
+26.9 and 25.7 s, against 133 s, and the kernel then counted 12.5 MiB. The scenario rejected both runs, because the lenders held
+0.88 and 0.67 GB and not the required 0.9 GB: today's placement keeps more on the owners. The time depends on the unwritten bytes.
