@@ -122,9 +122,10 @@ public final class BenchRun {
                 new CountDownLatch(store == Store.SPONGEPOOL ? scenario.faults().size() : 0);
         TaskSequence sequence = new TaskSequence(testbed, deployment, usage, recorder);
         Concurrency.runConcurrently(tasks, task -> {
-            List<String> prefix =
-                    testbed.admitProcess(scenario.nodes().get(task.nodeIndex()), TaskProcess.INITIAL_BYTES);
-            TaskProcess process = new TaskProcess(task, prefix, testbed, store, deployment);
+            NodeSpec node = scenario.nodes().get(task.nodeIndex());
+            List<String> prefix = testbed.admitProcess(node, TaskProcess.INITIAL_BYTES);
+            TaskProcess process =
+                    new TaskProcess(task, prefix, deployment.getAddresses(node), testbed, store, deployment);
             Concurrency.Step<Long> step = startMillis -> process.run(startMillis, writers, faults, recorder);
             if (scenario.sequential()) {
                 sequence.addTask(task, step);

@@ -10,6 +10,11 @@ public interface Deployment {
     /** Returns what a task on {@code node} needs to reach the store. */
     List<String> getAddresses(NodeSpec node);
 
+    /** Returns addresses at which all bytes of a task pass through the servers, so that it compiles their code. */
+    default List<String> createWarmUpAddresses(NodeSpec node) throws IOException {
+        return getAddresses(node);
+    }
+
     /** Returns the class path of a task, given the benchmark's own. */
     default String extendClassPath(String classPath) {
         return classPath;

@@ -11,6 +11,7 @@ import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
 import io.spongepool.node.cluster.os.Polling;
+import io.spongepool.protocol.PipeLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +94,16 @@ public final class SpongepoolDeployment implements Deployment {
     @Override
     public List<String> getAddresses(NodeSpec node) {
         return List.of(getNode(node).getSocket().toString());
+    }
+
+    /** The alias has no grant file, so the task cannot use the short circuit. See journal/node-cpu.md. */
+    @Override
+    public List<String> createWarmUpAddresses(NodeSpec node) throws IOException {
+        Path socket = getNode(node).getSocket();
+        Path alias = Files.createSymbolicLink(socket.resolveSibling("warm.sock"), socket.getFileName());
+        Files.createSymbolicLink(
+                PipeLayout.getDirectory(alias), PipeLayout.getDirectory(socket).getFileName());
+        return List.of(alias.toString());
     }
 
     @Override

@@ -32,7 +32,13 @@ final class TaskProcess {
     private boolean written;
 
     /** Starts the JVM and waits until it is ready. */
-    TaskProcess(TaskSpec task, List<String> commandPrefix, Testbed testbed, Store store, Deployment deployment)
+    TaskProcess(
+            TaskSpec task,
+            List<String> commandPrefix,
+            List<String> addresses,
+            Testbed testbed,
+            Store store,
+            Deployment deployment)
             throws IOException {
         this.deployment = deployment;
         this.node = testbed.scenario.nodes().get(task.nodeIndex());
@@ -49,7 +55,7 @@ final class TaskProcess {
         int classPathIndex = command.indexOf("-cp") + 1;
         command.set(classPathIndex, deployment.extendClassPath(command.get(classPathIndex)));
         command.addAll(List.of(JSON.toJson(task), store.name()));
-        command.addAll(deployment.getAddresses(node));
+        command.addAll(addresses);
         this.task = task;
         this.builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         this.cleanup = testbed.cleanup;

@@ -31,7 +31,8 @@ final class WarmUp {
                 testbed.nodes.stream().filter(scenario::isOwner).toList(), node -> {
                     TaskSpec task = TaskSpec.createWarmUp(
                             node.index(), content, scenario.settings().resolveMemoryBytes(node), scenario.warmUp());
-                    TaskProcess process = new TaskProcess(task, List.of(), testbed, store, deployment);
+                    TaskProcess process = new TaskProcess(
+                            task, List.of(), deployment.createWarmUpAddresses(node), testbed, store, deployment);
                     process.run(System.currentTimeMillis(), openLatch, openLatch, warmUpRecorder);
                     process.stop();
                 });
