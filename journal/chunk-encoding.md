@@ -36,8 +36,46 @@ machine of 2 cores sends plain bytes at 10 Gbit/s and compresses at the peak. An
 
 At full size on a 32-core VM, alternately: 30.6, 25.7 and 19.6 s at 4778726, and 27.7, 28.1 and 19.8 s at 18bf533. The host took
 180 to 270 core-seconds from the VM in each of the first four runs, and under 35 in the last two. Even those kept about 25 cores
-busy. Of 15 GiB, 9 went to the owners' disks, which were busy for 14 s each, while only 2.8 GiB were lent. A likely cause, not
-tested: the measured rate of stripes includes their wait for a core to compress on, so the planner prefers the local disk.
+busy. Of 15 GiB, 9 went to the owners' disks, which were busy for 14 s each, while only 2.8 GiB were lent.
+
+### CPU time limits `peak-text`, not placement
+
+The guess was that `StripeWindow`'s rate includes the wait for a core to compress on, so that the planner prefers the local
+disk and the run is slow. **That explains the share of the local disks, but not the time.** The test gave the planner the link's
+rate instead of the measured one ("fixed rate"), so that no wait can lower it. It was not committed.
+
+Nine owners and six lenders spill 4.6 GiB. The two middle rows of the VM alternated, as did the rows of the 32 cores.
+
+| Machine | Version | Slowest tasks, s | Placed on local disks, GiB | Core-seconds per GiB |
+|---|---|---|---|---|
+| 8-core VM | With the fix of page dropping | 19.7, 19.4 | 2.3, 2.3 | 31, 31 |
+| | Fixed rate | 20.0, 19.5 | 0.7, 0.8 | 33, 31 |
+| | 4778726 again | 18.7, 16.4 | 2.4, 2.4 | 29, 27 |
+| | The first row with strict tier order | 23.2 | 0.01 | 36 |
+| 32 cores at a load of 13 to 30 | With the fix of page dropping | 10.3, 10.8, 10.8 | 1.3, 1.3, 1.3 | 29, 23, 27 |
+| | Fixed rate | 11.0, 10.5 | 1.4, 1.4 | 25, 23 |
+
+- 31 core-seconds per GiB are 18 s of all 8 cores, whichever tier takes the bytes. With enough cores the same code is 9.7 times
+  as fast as the 104 s of plain files on the VM. In the run of 10.3 s, the nodes used 118 of the 133 core-seconds.
+- The 14.7 s of 4778726 did not repeat, and that version places as much on local disks. It is still about 2 s faster on the
+  VM, with a tenth less CPU time. Which later change costs that was not measured.
+- Placed bytes are counted before compression and lent bytes after it. So the 9 GiB at full size are about 2.6 GiB on the disks,
+  and do not compare with the 2.8 GiB that were lent. The full size was not run again.
+
+The simulator agrees. This is `peak` with 15 workers, hints, `compressedFraction` 0.27 and a temporary delay in `SimulatedCodec`;
+one seed each. The cells have the seconds of the slowest tasks and, in brackets, the share of the local disks.
+
+| Cost of encoding | Measured rate | Fixed rate |
+|---|---|---|
+| None | 8.3 (0.19) | 8.4 (0.18) |
+| One queue of 400 MB/s for all nodes | 14.6 (0.17) | 14.7 (0.09) |
+| The same at 300 MB/s | 18.7 (0.17) | 18.8 (0.09) |
+| 15 ms for each chunk of a request, and no queue | 11.4 (0.35) | 19.6 (0.09) |
+| The same with 30 ms | 17.4 (0.47) | 37.1 (0.11) |
+
+The first row shows no loss from mixing plain and stored bytes. In the last two, the window of stripes is the limit, and the
+local disk rightly adds to it: ignoring the wait takes 1.7 to 2.1 times as long. **So the planner stays as it is.** What remains
+to gain is in the nodes' CPU time for each chunk.
 
 ## The cipher
 
