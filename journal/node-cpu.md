@@ -20,3 +20,39 @@ guess: thread wake-ups looked expensive on this VM, but a later profile put all 
 10%, and was flat elsewhere. Page zeroing was the only symbol above 5% (16%).
 
 Not tried: kernel TLS, and a warm-up of minutes, which would show the steady state.
+
+## Twice the CPU time of cb174c9 in `fast-disk`
+
+With 9 owners and 6 lenders on an 8-core VM, the run cost 36 core-seconds per GiB against 19. Core-seconds of the timed part,
+from `perf`, one run each:
+
+| | All | C1 | C2 | Java code | Kernel | Zstandard, AES-GCM and TLS |
+|---|---|---|---|---|---|---|
+| cb174c9 | 49.5 | 3.4 | 9.4 | 13.6 | 19.1 | 0.4 |
+| With the short circuit | 86.5 | 8.9 | 15.1 | 31.2 | 24.8 | 1.1 |
+| The same, warmed up through the node | 54.9 | 3.7 | 10.3 | 18.3 | 18.2 | 0.9 |
+
+**The main cause was the benchmark.** Its warm-up tasks wrote to their own files, so the nodes began the timed run with
+little compiled code. The profile of the Java code was flat, apart from a quarter in the interpreter. Warm-up tasks now use an
+alias of the socket that has no grant file. That restores cb174c9's method and **makes no node faster**. In production the
+short circuit also keeps a node cold until its first large spill, which here cost about 2 core-seconds for each node.
+
+Core-seconds per GiB and, in brackets, seconds of the slowest tasks. The VM was about half as slow again in the second series,
+whose runs alternated:
+
+| | First series | Second series |
+|---|---|---|
+| cb174c9 | 19.0 (5.4), 18.7 (5.4) | 27.9 (7.1) |
+| Old warm-up | 36.0 (9.0) | 41.9 (11.0), 44.7 (12.4) |
+| **Warm-up through the node** | 22.1 (6.1) | 31.9 (8.2), 30.4 (7.9) |
+| The same, searching `vmstat` and `memory.stat` instead of splitting them | 21.8 (5.9) | 31.2 (8.0), 34.8 (8.4) |
+| Old warm-up, `short-circuit.size=0` | 22.7 (6.3) | |
+| Old warm-up, `disk.write-rate` set to 200 MiB/s | 35.2 (9.4) | |
+| Old warm-up with 246 MiB more, for 30 s; cb174c9 with that | 27.7 (7.4); 17.3 (5.0) | |
+
+The search left the `pool-limit` thread's time unchanged, and was not committed. With it and the new warm-up, reduced `peak`
+took 35.3 s against 38.1 s, one run each. Wrong guesses: the cipher, the attempts to compress, and the mix of tiers.
+
+**Open:** 10 to 20% more CPU time than cb174c9 remains. A quarter to a third more bytes go to remote memory, and the peer
+threads take 9.7 core-seconds against 6.7. Some runs sent 0.9 to 1.15 bytes for each byte instead of 0.5. A likely cause, not
+tested: owners that are short of CPU underestimate their disks, and then make clean copies.

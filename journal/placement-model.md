@@ -57,8 +57,7 @@ the link is over twice as fast as the disk.
 | With that rule, VM | 9.5 (6.7) | 0.74 | 36 |
 | With that rule, 32 cores | 5.0 (2.9); worst task 0.42x | 0.76 | 31 |
 
-**Open:** the CPU time is still twice cb174c9's, and it bounds the run on the VM. The share of placement, encoding and the disk
-scheduler in it was not measured.
+Most of the remaining CPU time came from a warm-up that the short circuit kept from the nodes; see node-cpu.md.
 
 ## Not done
 
