@@ -159,6 +159,8 @@ class StorageFaultTest extends FaultTestBase {
         TestDisk disk = startWithSecondDirectory(nodeIndex);
         cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
         cluster.getNode(nodeIndex).pause();
+        // The node could still read cached chunks, and would then never meet the fault.
+        disk.dropCachedPages();
         disk.failDevice();
         cluster.getNode(nodeIndex).resume();
         if (nodeIndex == OWNER) {
@@ -167,7 +169,8 @@ class StorageFaultTest extends FaultTestBase {
         }
         cluster.startLoad(OWNER).waitUntilReady();
         waitForProgress();
-        assertThat(cluster.getNode(nodeIndex).getLogFile()).content().contains("Input/output error");
+        // The first call to fail may be a write, which reports a read-only file system.
+        waitForLogMessage(nodeIndex, "Input/output error");
         return disk;
     }
 
@@ -203,8 +206,13 @@ class StorageFaultTest extends FaultTestBase {
         boolean inMemory = tier == Tier.LOCAL_MEMORY || tier == Tier.REMOTE_MEMORY;
         ClusterBuilder builder = createBuilder().setting(nodeIndex, "memory.size", inMemory ? "1g" : "0");
         if (tier == Tier.LOCAL_DISK) {
-            // The planner then uses the owner's disk beside the lenders, and the other owner cannot fill it.
-            builder.setting(OWNER, "disk.max-lend-percent", "0");
+            // The planner avoids a disk that other processes use, so the lenders must fill up.
+            for (int index = 0; index < LENDER_COUNT; index++) {
+                builder.setting(index, "disk.size", "48m");
+            }
+            for (int owner : List.of(OWNER, OTHER_OWNER)) {
+                builder.setting(owner, "disk.size", "1g").setting(owner, "disk.max-lend-percent", "0");
+            }
         }
         startCluster(builder);
         startLoads("--data=256m");

@@ -74,6 +74,23 @@ final class TestDisk implements AutoCloseable {
         throttled = bytesPerSecond > 0;
     }
 
+    /** Writes back the files, and removes them from the page cache. */
+    void dropCachedPages() throws IOException {
+        Commands.runCommand("sync", "--file-system", mountPoint);
+        Commands.runCommand(
+                "find",
+                mountPoint,
+                "-type",
+                "f",
+                "-exec",
+                "dd",
+                "if={}",
+                "iflag=nocache",
+                "count=0",
+                "status=none",
+                ";");
+    }
+
     /** Shrinks the device to zero sectors, so that every request to it fails. */
     void failDevice() throws IOException {
         Commands.runCommand("truncate", "-s0", imageFile);
