@@ -39,8 +39,8 @@ final class TaskDirectory {
     private static final long MIN_FREE_BYTES = 64 << 20;
     private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** A session is registered by then, unless its task has died or is stopped. */
-    private static final long UNKNOWN_FILE_TIMEOUT_MILLIS = 5_000;
+    /** A session is registered this long after the node first lists its file, unless its task has died or is stopped. */
+    private static final long UNKNOWN_FILE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int GROUP_OTHER_EXECUTE = 011;
 
@@ -53,7 +53,10 @@ final class TaskDirectory {
     private long checkStartNanos;
     private volatile State state = State.UNUSABLE;
 
-    /** The modification time at which each file was last written back. Only the check's thread uses these two. */
+    /** When each file of an unknown session was first listed. Only the check's thread uses these three. */
+    private final Map<Path, Long> unknownSinceNanos = new HashMap<>();
+
+    /** The modification time at which each file was last written back. */
     private Map<Path, FileTime> writtenFiles = Map.of();
 
     private CompletableFuture<?> writeBack = CompletableFuture.completedFuture(null);
@@ -89,8 +92,9 @@ final class TaskDirectory {
             if (FileModes.isOwnDirectory(path)) {
                 Map<Boolean, List<Path>> files =
                         entries.collect(Collectors.partitioningBy(file -> openSessions.contains(getPrefix(file))));
-                files.getOrDefault(false, List.of())
-                        .forEach(file -> removeFile(file, endedSessions.contains(getPrefix(file))));
+                Set<Path> orphanedFiles = Set.copyOf(files.getOrDefault(false, List.of()));
+                unknownSinceNanos.keySet().retainAll(orphanedFiles);
+                orphanedFiles.forEach(file -> removeFile(file, endedSessions.contains(getPrefix(file))));
                 startWriteBack(files.getOrDefault(true, List.of()));
             }
         } catch (IOException | UncheckedIOException e) {
@@ -153,12 +157,12 @@ final class TaskDirectory {
     }
 
     /** The file of an unknown session is only unlinked, which does not harm a task that still has it open. */
-    private static void removeFile(Path file, boolean sessionEnded) {
+    private void removeFile(Path file, boolean sessionEnded) {
         try {
             if (sessionEnded) {
                 ForeignFiles.truncateAndDelete(file);
-            } else if (isOlder(
-                    Files.getLastModifiedTime(file, LinkOption.NOFOLLOW_LINKS), UNKNOWN_FILE_TIMEOUT_MILLIS)) {
+            } else if (System.nanoTime() - unknownSinceNanos.computeIfAbsent(file, unused -> System.nanoTime())
+                    > UNKNOWN_FILE_TIMEOUT_NANOS) {
                 Files.delete(file);
             }
         } catch (IOException e) {

@@ -360,6 +360,20 @@ class ShortCircuitTest {
         assertThat(linkTarget).hasContent("content");
     }
 
+    /** A node that resumes may list a file before it reads the request that opens the file's session. */
+    @Test
+    void keepsOldFileOfUnknownSessionUntilSessionCouldHaveRegistered() throws IOException {
+        startCluster(builder -> builder);
+        owner.pause();
+        Path file = Files.createFile(owner.getDiskDirectory().resolve("tasks/1-2.secret-0"));
+        assertThat(file.toFile().setLastModified(System.currentTimeMillis() - 3_600_000))
+                .isTrue();
+        long startNanos = System.nanoTime();
+        owner.resume();
+        await().atMost(TIMEOUT).until(() -> listSegments().isEmpty());
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(5));
+    }
+
     private void startCluster(UnaryOperator<ClusterBuilder> configuration) throws IOException {
         cluster = configuration
                 .apply(LocalCluster.builder(directory)
