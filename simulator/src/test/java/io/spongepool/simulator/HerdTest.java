@@ -75,6 +75,13 @@ class HerdTest {
         }
     }
 
+    @Test
+    void bestOfTwoIsFastWithOwnersPoolsAndDirtyLimits() {
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenarios.createTrueSize(70, 30, 16), 1);
+        assertThat(figures.get(IMBALANCE)).isLessThan(1.5);
+        assertThat(figures.get(SPEEDUP)).isGreaterThan(6.5);
+    }
+
     /** Owners have no pool, and no dirty limit slows the lenders, so that only the choice of holders decides. */
     static Map<String, Double> simulateHerd() {
         return ScaleSimulation.run(ScaleScenarios.createTrueSize(70, 30, 16).withWorkers(HerdTest::removeLimits), 1);

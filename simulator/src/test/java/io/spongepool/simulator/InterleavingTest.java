@@ -191,7 +191,9 @@ class InterleavingTest {
         writeFileOnNewCluster(5);
         List<SimulatedNode> holders = nodes.subList(1, 5);
         evictAndHangDisks(holders);
-        queue.runFor(60 * SECOND);
+        // A holder needs up to 45 s to detect the hang.
+        holders.forEach(holder -> holder.faultyUntilNanos += 45 * SECOND);
+        queue.runFor(105 * SECOND);
         holders.forEach(holder -> holder.disk.setHanging(false));
         verifyFileAndCleanup();
     }

@@ -32,6 +32,15 @@ class LenderBalanceTest {
     }
 
     @Test
+    void spreadsLargeSpillOverLargerPools() {
+        Map<String, Double> figures = ScaleSimulation.run(ScaleScenarios.createSkewed(200, 1), 1);
+
+        assertThat(figures.get(IMBALANCE)).isLessThan(199.0 / 48);
+        assertThat(figures.get(CROSS_RACK_SHARE)).isZero();
+        assertThat(figures.get(MAX_PEER_COUNT)).isBetween(70.0, 2 * 48.0 + 8);
+    }
+
+    @Test
     void keepsSimultaneousSpillsWithinRacks() {
         Map<String, Double> figures = ScaleSimulation.run(ScaleScenarios.createSkewed(200, 40), 1);
 

@@ -2,6 +2,7 @@ package io.spongepool.simulator;
 
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.spongepool.simulator.model.Violation;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
@@ -102,6 +103,9 @@ class PlantedBugTest {
                     run.invoke(null, seed);
                 } catch (InvocationTargetException e) {
                     System.out.println(name + ": seed " + seed + " reports " + e.getCause());
+                    if (!e.getCause().getClass().getName().equals(Violation.class.getName())) {
+                        throw e;
+                    }
                     // A bug can break several promises, and the expected check must be among those that notice.
                     if (String.valueOf(e.getCause()).contains("Violation: " + expectedViolation)) {
                         return;

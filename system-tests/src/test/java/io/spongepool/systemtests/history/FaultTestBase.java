@@ -52,6 +52,8 @@ abstract class FaultTestBase {
     LoadProcess otherOwnerLoad;
     /** Set by a test that destroys data on purpose. */
     boolean errorsExpected;
+    /** Set by a test whose fault may or may not destroy data. */
+    boolean errorsPossible;
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final Map<String, Long> measurements = new TreeMap<>();
@@ -74,9 +76,11 @@ abstract class FaultTestBase {
                 assertThat(report.getViolations())
                         .withFailMessage("%s: %s", directory, report)
                         .isEmpty();
-                assertThat(report.getMeasurement("permitted_error_count") > 0)
-                        .as("tasks in %s got errors", directory)
-                        .isEqualTo(errorsExpected);
+                if (!errorsPossible) {
+                    assertThat(report.getMeasurement("permitted_error_count") > 0)
+                            .as("tasks in %s got errors", directory)
+                            .isEqualTo(errorsExpected);
+                }
             }
         } finally {
             while (!resources.isEmpty()) {
@@ -135,8 +139,12 @@ abstract class FaultTestBase {
 
     /** Waits until the owner's tasks have written and read more data. */
     void waitForProgress() throws Exception {
-        waitForIncrease(OWNER, "APPENDED_BYTES_TOTAL", 8 * MIB);
-        waitForIncrease(OWNER, "READ_BYTES_TOTAL", 8 * MIB);
+        waitForProgress(OWNER);
+    }
+
+    void waitForProgress(int owner) throws Exception {
+        waitForIncrease(owner, "APPENDED_BYTES_TOTAL", 8 * MIB);
+        waitForIncrease(owner, "READ_BYTES_TOTAL", 8 * MIB);
     }
 
     void waitForLogMessage(int nodeIndex, String message) throws Exception {

@@ -44,10 +44,13 @@ class MemoryPressureTest extends FaultTestBase {
         waitForMetric(LENDER, "POOL_LIMIT_BYTES", CGROUP_BYTES / 2);
     }
 
-    @Test
-    void survivesGrowthOnOwnerWithFullDisk() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivesGrowthOnOwnerWithFullDisk(boolean shortCircuit) throws Exception {
         growthBytes = CGROUP_BYTES - OWNER_MEMORY_BYTES;
-        startCluster(limitNodes(OWNER).setting(OWNER, "placement.strict-tier-order", "true"));
+        startCluster(limitNodes(OWNER)
+                .enableShortCircuit(index -> shortCircuit)
+                .setting(OWNER, "placement.strict-tier-order", "true"));
         cluster.startLoad(OWNER, "--data=640m").waitUntilReady();
         waitForPageCache(OWNER);
         disks.get(OWNER).fillFreeSpace();

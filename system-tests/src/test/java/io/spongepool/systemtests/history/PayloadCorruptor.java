@@ -21,8 +21,12 @@ final class PayloadCorruptor {
 
     /** Corrupts the chunk files or the staging segments in {@code directory}. Returns the number of flipped bits. */
     static int corruptFiles(Path directory) throws IOException {
+        return corruptFiles(directory, "{chunks,segment}-*");
+    }
+
+    static int corruptFiles(Path directory, String glob) throws IOException {
         int flipCount = 0;
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "{chunks,segment}-*")) {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, glob)) {
             for (Path path : paths) {
                 flipCount += corruptRange(path, 0, Files.size(path));
             }

@@ -23,35 +23,37 @@ class RestartTest extends FaultTestBase {
         EMPTY
     }
 
-    @Test
-    void survivesRepeatedOwnerRestarts() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {OWNER, OTHER_OWNER})
+    void survivesRepeatedOwnerRestarts(int owner) throws Exception {
         startCluster(createBuilder());
         startLoads("--rate=32m");
         for (int restartCount = 0; restartCount < 4; restartCount++) {
-            cluster.killNode(OWNER);
-            cluster.startNode(OWNER);
-            waitForProgress();
+            cluster.killNode(owner);
+            cluster.startNode(owner);
+            waitForProgress(owner);
         }
     }
 
     @Tag("long")
-    @Test
-    void survivesOwnerRestartsDuringUnthrottledWritesAndReclaims() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {OWNER, OTHER_OWNER})
+    void survivesOwnerRestartsDuringUnthrottledWritesAndReclaims(int owner) throws Exception {
         startCluster(createBuilder());
-        cluster.startLoad(OWNER, "--tasks=4", "--data=64m", "--rate=1g").waitUntilReady();
+        cluster.startLoad(owner, "--tasks=4", "--data=64m", "--rate=1g").waitUntilReady();
         for (int restartCount = 0; restartCount < 15; restartCount++) {
             cluster.startReclaim(restartCount % LENDER_COUNT, 0);
-            cluster.killNode(OWNER);
-            cluster.startNode(OWNER);
+            cluster.killNode(owner);
+            cluster.startNode(owner);
             cluster.finishReclaims();
-            waitForProgress();
+            waitForProgress(owner);
         }
         killSecondMachineAfterRepair();
     }
 
     @Tag("long")
     @ParameterizedTest
-    @ValueSource(ints = {OWNER, LENDER})
+    @ValueSource(ints = {OWNER, OTHER_OWNER, LENDER})
     void survivesRestartAfter25Seconds(int nodeIndex) throws Exception {
         startLoadedCluster(createBuilder());
         cluster.killNode(nodeIndex);

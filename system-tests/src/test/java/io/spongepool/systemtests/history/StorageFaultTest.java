@@ -81,9 +81,10 @@ class StorageFaultTest extends FaultTestBase {
     }
 
     @Tag("long")
-    @Test
-    void repairsChunksOfFailedHolderDirectory() throws Exception {
-        TestDisk disk = failSecondDirectory(LENDER);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsChunksOfFailedHolderDirectory(boolean cached) throws Exception {
+        TestDisk disk = failSecondDirectory(LENDER, cached);
         waitForRepair();
         disk.close();
         cluster.endFault(Operation.STORAGE_FAULT, LENDER);
@@ -94,7 +95,27 @@ class StorageFaultTest extends FaultTestBase {
     @Test
     void failsExplicitlyAfterOwnerDirectoryFails() throws Exception {
         errorsExpected = true;
-        failSecondDirectory(OWNER).close();
+        failSecondDirectory(OWNER, false).close();
+    }
+
+    /** Whether a chunk is lost depends on the pages that the kernel keeps. The history checker judges any error. */
+    @Tag("long")
+    @Test
+    void neverReturnsWrongBytesAfterOwnerDirectoryFailsWithDirtyChunks() throws Exception {
+        errorsPossible = true;
+        failSecondDirectory(OWNER, true).close();
+    }
+
+    @Tag("long")
+    @Test
+    void neverReturnsCorruptBytesOfTaskFiles() throws Exception {
+        errorsExpected = true;
+        startCluster(createBuilder().setting(OTHER_OWNER, "memory.size", "1g").setting(OTHER_OWNER, "disk.size", "2g"));
+        startLoads("--data=256m");
+        cluster.beginFault(Operation.STORAGE_FAULT, OTHER_OWNER);
+        Path tasks = cluster.getNode(OTHER_OWNER).getDiskDirectory().resolve("tasks");
+        recordMeasurement("flipped_bit_count", PayloadCorruptor.corruptFiles(tasks, "*"));
+        RecordedCluster.waitUntil("a task reads a flipped bit", Duration.ofMinutes(2), this::hasRecordedDataError);
     }
 
     @Tag("long")
@@ -155,12 +176,13 @@ class StorageFaultTest extends FaultTestBase {
         return false;
     }
 
-    private TestDisk failSecondDirectory(int nodeIndex) throws Exception {
+    private TestDisk failSecondDirectory(int nodeIndex, boolean cached) throws Exception {
         TestDisk disk = startWithSecondDirectory(nodeIndex);
         cluster.beginFault(Operation.STORAGE_FAULT, nodeIndex);
         cluster.getNode(nodeIndex).pause();
-        // The node could still read cached chunks, and would then never meet the fault.
-        disk.dropCachedPages();
+        if (!cached) {
+            disk.dropCachedPages();
+        }
         disk.failDevice();
         cluster.getNode(nodeIndex).resume();
         if (nodeIndex == OWNER) {
@@ -169,8 +191,8 @@ class StorageFaultTest extends FaultTestBase {
         }
         cluster.startLoad(OWNER).waitUntilReady();
         waitForProgress();
-        // The first call to fail may be a write, which reports a read-only file system.
-        waitForLogMessage(nodeIndex, "Input/output error");
+        // A write may report only that the file system has become read-only, and cached chunks need no read.
+        waitForLogMessage(nodeIndex, cached ? "Skipping disk directory" : "Input/output error");
         return disk;
     }
 
