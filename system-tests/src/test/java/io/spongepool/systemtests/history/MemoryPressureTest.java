@@ -52,7 +52,7 @@ class MemoryPressureTest extends FaultTestBase {
                 .enableShortCircuit(index -> shortCircuit)
                 .setting(OWNER, "placement.strict-tier-order", "true"));
         cluster.startLoad(OWNER, "--data=640m").waitUntilReady();
-        waitForPageCache(OWNER);
+        waitForFullPool(OWNER);
         disks.get(OWNER).fillFreeSpace();
         startGrowth(UNLIMITED_RATE);
         waitForGrowth();
@@ -134,7 +134,7 @@ class MemoryPressureTest extends FaultTestBase {
         RecordedCluster.waitUntil(
                 "the reserved memory is free",
                 Duration.ofSeconds(30),
-                () -> cluster.recordSample(LENDER).getValue(Sample.CACHED_BYTES) < CGROUP_BYTES - growthBytes);
+                () -> getPoolBytes(cluster.recordSample(LENDER)) < CGROUP_BYTES - growthBytes);
     }
 
     /** Gives each of the nodes a memory cgroup and a disk of its own. */
@@ -164,15 +164,24 @@ class MemoryPressureTest extends FaultTestBase {
         startCluster(builder);
         startLoads("--data=1g");
         for (int nodeIndex : nodeIndexes) {
-            waitForPageCache(nodeIndex);
+            waitForFullPool(nodeIndex);
         }
     }
 
-    private void waitForPageCache(int nodeIndex) throws Exception {
+    private void waitForFullPool(int nodeIndex) throws Exception {
         RecordedCluster.waitUntil(
                 "the pool of node " + nodeIndex + " leaves no room for the growing process",
                 Duration.ofMinutes(2),
-                () -> cluster.recordSample(nodeIndex).getValue(Sample.CACHED_BYTES) > CGROUP_BYTES - growthBytes);
+                () -> {
+                    Sample sample = cluster.recordSample(nodeIndex);
+                    // The pool of a lender with a slower disk than its peers may fill up with clean copies instead.
+                    return sample.getValue(Sample.CACHED_BYTES) > CGROUP_BYTES - growthBytes
+                            || getPoolBytes(sample) > growthBytes;
+                });
+    }
+
+    private static long getPoolBytes(Sample sample) {
+        return sample.getValue(Sample.CACHED_BYTES) + sample.getValue("CLEAN_COPY_BYTES");
     }
 
     private void startGrowth(String rate) throws IOException {
