@@ -210,3 +210,11 @@ The three invocations of `contended-disk` ran at the same time, on a VM whose me
 the job is blocked in Spongepool for about 2.7 s.
 
 The job of the variant `no-spill` takes 4.7 s. The agent changed that by -0.7% ± 1.5% in 146 pairs of runs.
+
+## Job times with seeking disks
+
+Each variant ran three times on its own idle 8-core VM; the engines' pages have the figures. Hive's earlier loss to stock
+(188 s against 135) came from a load average of 100 to 520. The stock runs of `hadoop` first failed, because the scenario's
+`grep` for counters exited with 1 without Spongepool; those Spongepool runs took 34 to 35 s (idle), 34 to 41 s (busy) and 32 to
+45 s (contended). `contended-disk` was not repeated for any engine, nor were the variants without spills. On 0.1.0 the
+adapters changed those by +0.7% ± 0.7% (Hadoop), +1.1% ± 1.1% (Spark) and -0.7% ± 1.5% (Pig).

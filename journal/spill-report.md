@@ -76,3 +76,20 @@ workers had 68.3 GiB each against a mean of 62.9, so the plan was 10.9 GiB.
 | Spongepool | 1,702 | 10.73 | 1.36 (4.5x) | 0.075 (1.3x) |
 
 Its worst task took 0.96 s on Spongepool against 0.14 s in the page cache.
+
+## The estimate of time saved
+
+No log has the time that a task waited for local files, so the estimate is bytes beyond the page cache times
+2 / disk rate - 2.125 / link rate. It was checked by applying that formula to the largest task of each engine scenario, not by
+running `report` on those jobs' logs. The cache was a fifth of the worker's idle memory and headroom: 154 MiB, or 256 for Spark.
+
+| Job | Largest spill, MiB | Estimate, s | With the default 1,600 MiB | Measured, s |
+|---|---|---|---|---|
+| Hadoop | 2,718 | 30 | 13 | 34 |
+| Tez | about 2,130 | 23 | 6 | 27 |
+| Hive join; window | about 2,770 | 30 | 14 | 19; 17 |
+| Spark | 7,169 | 80 | 64 | 112 |
+| Pig | 6,887 | 78 | 61 | 116 |
+
+Stock Spark spent 46 s in 5,792 seeks, and stock Pig read 1.4 times what it wrote. Stock Hive read almost nothing back from
+the disk. No constant was fitted to these six jobs.
