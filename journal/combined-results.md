@@ -1,0 +1,44 @@
+# The scheduler, the task order, encoding and the short circuit together
+
+The question was what the four redesigns gain as a whole. Each one's own gain is in its journal entry.
+
+## Against cb174c9
+
+f722b36 and cb174c9 ran alternately on 32 cores. Each cell has the slowest tasks' seconds of three runs. The host withheld 14
+to 1,002 core-seconds in a round. f722b36 warms its nodes up less than cb174c9 does; see [node-cpu.md](node-cpu.md).
+
+| Scenario | cb174c9 | f722b36 | Median core-s/GiB |
+|---|---|---|---|
+| `peak` | 43.5, 49.6, 50.7 | 36.3, 39.1, 37.8 | 40 to 47 |
+| `herd` | 10.1, 10.1, 10.2 | 10.0, 10.1, 10.1 | 41 to 48 |
+| `peak-text` | 50.1, 45.8, 51.4 | 18.6, 23.9, 18.3 | 40 to 30 |
+| `peak` without hints | | 36.0, 40.8, 36.0 | |
+| `busy-peak` | 119.0, one earlier run | 70.0, 70.0, 74.9 | |
+| `fast-disk` | 5.2, one earlier run | 6.2, 6.7, 8.7 | |
+
+Hints gain nothing for the slowest tasks at this size. For the mean task they give 24.4, 28.7 and 24.4 s against 28.0, 29.7 and
+25.6 s.
+
+On 8-core VMs:
+
+| Scenario | Earlier | Now |
+|---|---|---|
+| `peak` with 9 owners and 6 lenders, against the baseline 0c5f076, alternately | 72.0, 69.4, 69.2 | 38.6, 36.1, 37.0 |
+| `single-small`, against cb174c9, alternately | 17.5, 22.2, 18.5 | 20.1, 22.2, 19.8 |
+| `wide-merge` from remote memory, 100 runs, the same | 2.6, 2.3, 2.3 | 2.7, 2.7, 2.6 |
+| The same with 10,000 runs | 9.6, 10.0, 10.1 | 12.5, 13.2, 12.4 |
+| `wide-merge` without lenders, once: 100; 1,000; 2,000 runs | 28; 151; 113 | 28; 104; 158 |
+
+Wide merges from remote memory have regressed. Without lenders, 5,000 runs had not finished after 850 s, at 56 KiB for each
+seek; neither cb174c9 nor local files were timed at that width.
+
+## What else failed
+
+- `shapes`, seeds 31000 to 31011: seven have a task over 10% slower than on local files. 31002 is 0.67x overall and 31009
+  0.71x. In 31001 a task of 16 MiB took 0.62 s against 0.01 s.
+- `threads` in local memory gave 0.25x to 0.73x with 4 to 16 threads, in two runs. `call-size` with 1 MiB calls gave 0.27x and
+  then 3.3x: whichever side first touches a VM's unused memory loses.
+- `reclaim-small` no longer filled its lenders, because more bytes stay on the owners' disks. Its tasks grew from 450 to
+  680 MB. Those of `reclaim` grew in proportion, without a run.
+- Simulator seed 51647, one of 3,000, reports P3. Two seconds after a lend limit of 29 chunks was restored, the lender had 30
+  in its page cache and had evicted none. The reclaim before it had nothing to return. The cause is not known.
