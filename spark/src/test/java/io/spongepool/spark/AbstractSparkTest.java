@@ -176,9 +176,12 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
                 job.releaseBarrier();
 
                 assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
-                assertThat(job.findLogLines(" files to Spongepool"))
-                        .as("attempts 0, 1 and 2")
-                        .hasSize(3);
+                // The end of a stopped executor's log can appear twice.
+                assertThat(job.findLogLines(" files to Spongepool").stream()
+                                .filter(line -> line.contains("TID "))
+                                .map(line -> line.replaceFirst(".*(TID \\d+) spilled .*", "$1"))
+                                .distinct())
+                        .containsExactlyInAnyOrder("TID 0", "TID 1", "TID 2");
             }
         }
     }
