@@ -130,3 +130,10 @@ benchmark stops at once with a usage error from that commit's `spongepool cluste
 
 An independent review also found the history checker's P4 rule too lenient: any fault since a file's first unacknowledged write
 excuses a refusal, however long ago it ended. It needs a bound on that delay.
+
+## Freed chunks are still cached
+
+Simulator seed 51647 had 30 chunks in the page cache of a lender whose limit was 29, and no eviction. The first guess was a late
+eviction. In fact 24 of them had been freed: their holes are punched once a second, but their memory was lent again at once. So a
+lender could exceed its limit by a second of its link. Punching sooner was rejected, because a hole can make the kernel write
+pages that an unlink would discard. Admission now counts freed pool memory until the file system has released it.

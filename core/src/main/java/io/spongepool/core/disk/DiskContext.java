@@ -34,6 +34,9 @@ final class DiskContext {
     /** The unwritten bytes above which the disks write, whatever other jobs do. */
     long writeBackThresholdBytes = Long.MAX_VALUE;
 
+    /** The pool memory of freed slots, which stays cached until their holes are punched. */
+    long freedPoolBytes;
+
     private final Trigger progressReport;
     private DiskStore.@Nullable Listener listener;
     private volatile Map<String, String> failureReasons = Map.of();

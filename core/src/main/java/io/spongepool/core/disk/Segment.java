@@ -24,6 +24,8 @@ final class Segment {
     int appendOffset;
     /** The file system space that the file occupies. */
     int occupiedBytes;
+    /** The part of {@link #freedRanges} that was pool memory. */
+    int freedPoolBytes;
 
     long lastAppendNanos = Durations.NEVER;
 

@@ -237,6 +237,7 @@ public final class SegmentStore implements DiskStore {
             segment.volume.releaser.freeRange(segment, slot.toRange());
         } else {
             pin.freed = true;
+            context.freedPoolBytes += slot.length();
         }
     }
 
@@ -272,6 +273,11 @@ public final class SegmentStore implements DiskStore {
         if (!context.volumes.isEmpty()) {
             runTick();
         }
+    }
+
+    @Override
+    public long getFreedPoolBytes() {
+        return context.freedPoolBytes;
     }
 
     @Override
@@ -343,6 +349,7 @@ public final class SegmentStore implements DiskStore {
             if (pin.freed) {
                 DiskAddress slot = DiskAddress.decode(address);
                 Segment segment = getSegment(slot);
+                context.freedPoolBytes -= slot.length();
                 segment.volume.releaser.freeRange(segment, slot.toRange());
             }
         }

@@ -42,7 +42,10 @@ final class SpaceReleaser {
     /** Frees a range that no system call uses. */
     void freeRange(Segment segment, Range range) {
         segment.liveRanges.remove(range);
+        int poolBytes = segment.pooledRanges.contains(range) ? range.length() : 0;
         segment.pooledRanges.remove(range);
+        segment.freedPoolBytes += poolBytes;
+        context.freedPoolBytes += poolBytes;
         segment.inactiveRanges.remove(range);
         segment.freedRanges.add(range);
         addSegment(segment);
@@ -89,10 +92,13 @@ final class SpaceReleaser {
             return;
         }
         List<Range> ranges = segment.freedRanges.takeRanges();
+        int poolBytes = segment.freedPoolBytes;
         runningSegments.add(segment);
         Callback<Boolean> callback = Callback.of(
                 unused -> {
                     failing = false;
+                    segment.freedPoolBytes -= poolBytes;
+                    context.freedPoolBytes -= poolBytes;
                     segment.addOccupiedBytes(empty ? -segment.occupiedBytes : -bytes);
                     if (empty && segment.volume.equals(volume)) {
                         removeSegment(segment);

@@ -168,9 +168,8 @@ final class Admission {
     }
 
     private long getLendableMemoryBytes() {
-        return context.metadata.canHoldChunk()
-                ? Math.max(0, reclaimer.getAdmissionLimitBytes() - capacity.getLentBytes())
-                : 0;
+        long usedBytes = capacity.getLentBytes() + context.environment.disk().getFreedPoolBytes();
+        return context.metadata.canHoldChunk() ? Math.max(0, reclaimer.getAdmissionLimitBytes() - usedBytes) : 0;
     }
 
     private long getDiskFreeBytes() {

@@ -65,6 +65,9 @@ public interface DiskStore extends ChunkStore {
     /** Returns the bytes of urgently evicted slots that the kernel has not yet dropped. */
     long getUndroppedBytes();
 
+    /** Returns the pool memory that freed slots still occupy. Holes are punched in batches, once a second. */
+    long getFreedPoolBytes();
+
     /** Returns an upper bound on the bytes that are only in memory. It reflects a write as soon as that call returns. */
     long getUnwrittenBytes();
 

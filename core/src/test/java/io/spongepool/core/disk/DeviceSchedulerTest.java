@@ -196,6 +196,17 @@ class DeviceSchedulerTest extends StoreTestBase {
     }
 
     @Test
+    void countsFreedSlotsUntilTheirPagesAreReleased() {
+        startStore(disk);
+        writeSlots(4, 16 << 10, 1).subList(0, 3).forEach(address -> store.free(address, 16 << 10));
+        assertThat(store.getFreedPoolBytes()).isEqualTo(48 << 10);
+
+        measureMillisUntil(() -> store.getFreedPoolBytes() == 0);
+
+        assertThat(disk.getCachedBytes()).isEqualTo(16 << 10);
+    }
+
+    @Test
     void repeatsDropsUntilLargePagesAreGone() {
         disk.largePageBytes = 256 << 10;
         startStore(disk);

@@ -130,6 +130,11 @@ final class AuditedDiskStore implements DiskStore {
     }
 
     @Override
+    public long getFreedPoolBytes() {
+        return store.getFreedPoolBytes();
+    }
+
+    @Override
     public long getUnwrittenBytes() {
         return store.getUnwrittenBytes();
     }
