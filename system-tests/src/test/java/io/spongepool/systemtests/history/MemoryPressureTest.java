@@ -35,9 +35,13 @@ class MemoryPressureTest extends FaultTestBase {
     private final Map<Integer, MemoryCgroup> cgroups = new HashMap<>();
     private final Map<Integer, TestDisk> disks = new HashMap<>();
     private long growthBytes = 680 * MIB;
+    private boolean strictTierOrder;
 
-    @Test
-    void survivesGrowthOnTwoLendersAtOnce() throws Exception {
+    /** With the strict order, the pools are full of chunks and not of clean copies, which need no write-back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivesGrowthOnTwoLendersAtOnce(boolean strict) throws Exception {
+        strictTierOrder = strict;
         fillLenders(LENDER, OTHER_LENDER);
         startGrowth(UNLIMITED_RATE);
         waitForGrowth();
@@ -159,7 +163,9 @@ class MemoryPressureTest extends FaultTestBase {
     private void fillLenders(int... nodeIndexes) throws Exception {
         ClusterBuilder builder = limitNodes(nodeIndexes);
         for (int owner : List.of(OWNER, OTHER_OWNER)) {
-            builder.setting(owner, "memory.size", "0").setting(owner, "disk.size", "0");
+            builder.setting(owner, "memory.size", "0")
+                    .setting(owner, "disk.size", "0")
+                    .setting(owner, "placement.strict-tier-order", String.valueOf(strictTierOrder));
         }
         startCluster(builder);
         startLoads("--data=1g");
@@ -176,7 +182,7 @@ class MemoryPressureTest extends FaultTestBase {
                     Sample sample = cluster.recordSample(nodeIndex);
                     // The pool of a lender with a slower disk than its peers may fill up with clean copies instead.
                     return sample.getValue(Sample.CACHED_BYTES) > CGROUP_BYTES - growthBytes
-                            || getPoolBytes(sample) > growthBytes;
+                            || (!strictTierOrder && getPoolBytes(sample) > growthBytes);
                 });
     }
 
