@@ -3,7 +3,7 @@
 A model that wrote none of the code listed what the design, the README and `docs/` promise, and looked for evidence of
 each item. Measured speeds are not promises and are left out. The evidence is one of these:
 
-- **Rule**: a rule of the [history checker](../docs/promises.md#how-they-are-checked), applied to the run below.
+- **Rule**: a rule of the [history checker](../docs/fault-tests.md), applied to the run below.
 - A test, matched by its name. The audit did not run or review these tests.
 - **Run**: a check on one to four local nodes at 2107a5d, because no test covers the item.
 - **Constant**: the value in the source equals the documented one, but the audit found nothing that exercises it.

@@ -74,7 +74,7 @@ no uplink limit. Chunks are 32 MiB and nodes report every 10 s. One run each, of
 
 ### Skewed spills
 
-`skew` has the sizes, rates and racks of the [benchmark scenario](../docs/scaling.md#spill-time) `scale`, but a link for each node.
+`skew` has the sizes, rates and racks of the [benchmark scenario](../docs/scaling.md#method) `scale`, but a link for each node.
 With 1,000 nodes and 300 tasks, the busiest lender receives 1.32 to 1.33 times the mean, and under 1% of the puts leave
 their rack (three seeds, commit 6e2a924). `LenderBalanceTest` sets limits on both.
 
