@@ -42,6 +42,9 @@ final class NodeFile {
     /** Whether the file is sealed and has had no reader. */
     private boolean unread;
 
+    /** The pipeline of the first stream, if it was needed before that was opened. */
+    private @Nullable ReadPipeline preparedReader;
+
     NodeFile(NodeSession session, long id, long startPosition) {
         this.session = session;
         this.id = id;
@@ -66,10 +69,30 @@ final class NodeFile {
         try {
             checkUsable();
             setUnread(false);
-            return new NodeInputStream(new ReadPipeline(this));
+            ReadPipeline reader = preparedReader == null ? new ReadPipeline(this) : preparedReader;
+            preparedReader = null;
+            reader.startReadAhead();
+            return new NodeInputStream(reader);
         } finally {
             session.lock.unlock();
         }
+    }
+
+    /** Requests the first {@code headBytes}, and returns false if memory has run out. Hold the memory's lock. */
+    boolean prefetchHead(int headBytes) {
+        if (unconfirmedBytes > 0) {
+            return true;
+        }
+        if (unread) {
+            setUnread(false);
+            preparedReader = new ReadPipeline(this);
+        }
+        for (BufferHolder holder : holders) {
+            if (holder instanceof ReadPipeline) {
+                return ((ReadPipeline) holder).submitHead(headBytes);
+            }
+        }
+        return true;
     }
 
     long getLength() {
@@ -87,6 +110,7 @@ final class NodeFile {
             deleted = true;
             setUnconfirmedBytes(0);
             refusedPayload = null;
+            session.heads.removeFile(this);
             setUnread(false);
             streams = new ArrayList<>(holders);
             if (!streams.isEmpty()) {
@@ -120,6 +144,9 @@ final class NodeFile {
         session.lock.lock();
         try {
             setUnread(!deleted);
+            if (!deleted && startPosition == 0 && endOffset.get() > 0) {
+                session.heads.addFile(this);
+            }
         } finally {
             session.lock.unlock();
         }

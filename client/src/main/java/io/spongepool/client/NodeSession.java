@@ -38,6 +38,7 @@ final class NodeSession {
     final SharedSegmentPool readPool;
     final GrantRequester grants;
     final ReadAheadQueue readAhead = new ReadAheadQueue();
+    final HeadPrefetcher heads = new HeadPrefetcher();
     long acknowledgedBytes;
     long transferredBytes;
     int pendingAppendBytes;

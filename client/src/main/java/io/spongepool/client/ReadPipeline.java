@@ -58,8 +58,19 @@ final class ReadPipeline extends BufferHolder {
         endOffset = file.endOffset.get();
         if (endOffset > 0) {
             memory.addHolder(this);
+        }
+    }
+
+    /** Hold the memory's lock. */
+    void startReadAhead() {
+        if (endOffset > 0) {
             session.readAhead.addReader(this);
         }
+    }
+
+    /** Requests the first {@code headBytes} of a stream that has not read yet. Returns false if memory has run out. */
+    boolean submitHead(int headBytes) {
+        return runEndOffset > 0 || submitRanges(Math.min(endOffset, headBytes), session.firstCallBytes, 0);
     }
 
     /** Call it before a read of {@code length} bytes. */
@@ -247,23 +258,30 @@ final class ReadPipeline extends BufferHolder {
     /** Requests the rest of the call, and read-ahead for this and other streams if the access is sequential. */
     private void submitFollowingReads(ReadRequest first, long callEndOffset) {
         if (runEndOffset < endOffset && (first.flags & FrameHeader.VERIFY) == 0) {
-            int targetBytes = computeTargetBytes();
-            boolean byCall = first.flags != 0 || isLongCall(lastCallBytes, targetBytes);
-            long limitOffset = Math.min(callEndOffset, runOffset + MAX_READ_AHEAD_BYTES / 2);
-            for (long offset = getNextOffset(0); offset < limitOffset; offset = getNextOffset(0)) {
-                int bytes =
-                        byCall ? (int) Math.min(MAX_READ_BYTES, limitOffset - offset) : computeRangeBytes(targetBytes);
-                if (!trySubmitRead(offset, bytes, first.flags)) {
-                    break;
-                }
-            }
+            submitRanges(Math.min(callEndOffset, runOffset + MAX_READ_AHEAD_BYTES / 2), lastCallBytes, first.flags);
             if (first.flags == 0) {
                 session.readAhead.addReader(this);
             }
         }
+        if (first.offset == 0) {
+            session.heads.onFirstRead(file, PAGE_BYTES * TransferBuffer.countPages(Math.max(first.length, limitLength(0, callEndOffset))));
+        }
         if (!session.readAhead.submitReads()) {
             memory.evictOversizedHolder();
         }
+    }
+
+    /** Requests the missing ranges that start before {@code limitOffset}, and returns false if memory has run out. */
+    private boolean submitRanges(long limitOffset, int callBytes, int flags) {
+        int targetBytes = computeTargetBytes();
+        boolean byCall = flags != 0 || isLongCall(callBytes, targetBytes);
+        for (long offset = getNextOffset(0); offset < limitOffset; offset = getNextOffset(0)) {
+            int bytes = byCall ? (int) Math.min(MAX_READ_BYTES, limitOffset - offset) : computeRangeBytes(targetBytes);
+            if (!trySubmitRead(offset, bytes, flags)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the bytes that the stream should hold. They grow with the bytes that it has read in sequence. */
