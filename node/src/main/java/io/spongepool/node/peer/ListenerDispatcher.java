@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs network events on the core executor, and keeps those that precede the listener. Thread-safe. */
 final class ListenerDispatcher {
-    private final Executor core;
+    final Executor core;
     private final List<Consumer<PeerListener>> earlyEvents = new ArrayList<>();
     private @Nullable PeerListener listener;
     private volatile BiConsumer<String, InetAddress> conflictHandler = (address, ipAddress) -> {};

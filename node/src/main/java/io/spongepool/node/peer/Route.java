@@ -1,5 +1,6 @@
 package io.spongepool.node.peer;
 
+import java.util.concurrent.Executor;
 import io.netty.channel.EventLoop;
 import io.spongepool.core.status.Metric;
 import java.util.concurrent.CompletableFuture;
@@ -56,11 +57,16 @@ final class Route {
 
     /** All frames that are queued before the event loop gets to the write share one flush. */
     void scheduleWrite() {
+        scheduleWrite(Runnable::run);
+    }
+
+    /** Wakes the event loop only after the queued tasks of {@code executor}, whose frames then share the flush too. */
+    void scheduleWrite(Executor executor) {
         if (attachment != null && writeScheduled.compareAndSet(false, true)) {
-            submitAction(connection -> {
+            executor.execute(() -> submitAction(connection -> {
                 writeScheduled.set(false);
                 connection.writeFrames();
-            });
+            }));
         }
     }
 

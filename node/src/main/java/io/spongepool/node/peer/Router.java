@@ -46,21 +46,27 @@ final class Router {
      * Takes ownership of {@code frame} if the result is true. {@code dialer} receives a new route and the nanoseconds to
      * wait before connecting it.
      */
-    synchronized boolean offerFrame(Destination destination, Frame frame, ObjLongConsumer<Route> dialer) {
+    boolean offerFrame(Destination destination, Frame frame, ObjLongConsumer<Route> dialer) {
+        Route route = enqueueFrame(destination, frame, dialer);
+        if (route != null) {
+            route.scheduleWrite(dispatcher.core);
+        }
+        return route != null;
+    }
+
+    private synchronized @Nullable Route enqueueFrame(Destination destination, Frame frame, ObjLongConsumer<Route> dialer) {
         Route route = findRoute(destination);
         if (route == null) {
             route = createRoute(destination, null);
             if (route == null) {
-                return false;
+                return null;
             }
             route.key = destination;
             routesByDestination.put(destination, route);
             Long reconnectNanos = reconnectNanosByAddress.remove(destination.address());
             dialer.accept(route, reconnectNanos == null ? 0 : reconnectNanos - System.nanoTime());
         }
-        boolean queued = route.queue.offer(frame);
-        route.scheduleWrite();
-        return queued;
+        return route.queue.offer(frame) ? route : null;
     }
 
     /** Prefers the node that has proved to advertise the address over one that an alias leads to. */
