@@ -120,8 +120,10 @@ final class ReadPipeline extends BufferHolder {
             callReadAheadNanos = System.nanoTime();
         }
         // Each run that a merge has yet to open will need a page.
-        long maxReadBytes = memory.limitBytes * 3L / 4
-                - Math.min(memory.limitBytes / 4, (long) session.unreadFileCount * PAGE_BYTES);
+        long reservedBytes = Math.max(
+                Math.min(memory.limitBytes / 4, (long) session.unreadFileCount * PAGE_BYTES),
+                Math.min(memory.limitBytes * 5L / 8, (long) session.heads.countExpectedFiles() * PAGE_BYTES));
+        long maxReadBytes = memory.limitBytes * 3L / 4 - reservedBytes;
         for (long offset = getNextOffset(runEndOffset);
                 offset < Math.min(endOffset, limitOffset);
                 offset = getNextOffset(offset)) {
@@ -202,6 +204,7 @@ final class ReadPipeline extends BufferHolder {
         try {
             memory.addHolder(this);
             session.firstCallBytes = blockOffset == 0 ? currentCallBytes : session.firstCallBytes;
+            session.heads.onRangeNeeded(endPosition <= currentCallBytes);
             lastCallBytes = currentCallBytes;
             callEndPosition = endPosition;
             shareBytes = memory.getShareBytes(session.unreadFileCount);
