@@ -267,7 +267,9 @@ final class ReadPipeline extends BufferHolder {
             }
         }
         if (first.offset == 0) {
-            session.heads.onFirstRead(file, PAGE_BYTES * TransferBuffer.countPages(Math.max(first.length, limitLength(0, callEndOffset))));
+            session.heads.onFirstRead(
+                    file,
+                    PAGE_BYTES * TransferBuffer.countPages(Math.max(first.length, limitLength(0, callEndOffset))));
         }
         if (!session.readAhead.submitReads()) {
             memory.evictOversizedHolder();
