@@ -2,17 +2,13 @@ package io.spongepool.node.storage.payload;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.internal.PlatformDependent;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.zip.CRC32C;
 
 /** The XOR of buffers, each padded with zeros to the longest, which are added one at a time. Not thread-safe. */
 final class ParityAccumulator {
-    /** A piece of the input and one of the parity together fit in the L1 cache. */
-    private static final int PIECE_WORDS = 1024;
-
-    private static final ThreadLocal<long[][]> PIECES = ThreadLocal.withInitial(() -> new long[2][PIECE_WORDS]);
+    private static final int STEP_BYTES = 64;
 
     private final ByteBuf parity;
 
@@ -33,7 +29,7 @@ final class ParityAccumulator {
         int overlapLength = Math.min(parity.writerIndex(), input.readableBytes());
         int offset = 0;
         for (ByteBuffer part : input.nioBuffers(input.readerIndex(), overlapLength)) {
-            xorInto(parity.nioBuffer(offset, part.remaining()), part.slice());
+            xorInto(parity.nioBuffer(offset, part.remaining()).slice(), part.slice());
             offset += part.remaining();
         }
         parity.writeBytes(input, input.readerIndex() + overlapLength, input.readableBytes() - overlapLength);
@@ -46,27 +42,32 @@ final class ParityAccumulator {
     }
 
     private static void xorInto(ByteBuffer target, ByteBuffer source) {
-        LongBuffer targetWords = target.order(ByteOrder.nativeOrder()).asLongBuffer();
-        LongBuffer sourceWords = source.order(ByteOrder.nativeOrder()).asLongBuffer();
-        long[][] pieces = PIECES.get();
-        int wordCount = sourceWords.remaining();
-        for (int index = 0; index < wordCount; index += PIECE_WORDS) {
-            int count = Math.min(PIECE_WORDS, wordCount - index);
-            targetWords.get(index, pieces[0], 0, count);
-            sourceWords.get(index, pieces[1], 0, count);
-            xorWords(pieces[0], pieces[1], count);
-            targetWords.put(index, pieces[0], 0, count);
+        int index = 0;
+        if (target.isDirect() && source.isDirect()) {
+            long targetAddress = PlatformDependent.directBufferAddress(target);
+            long sourceAddress = PlatformDependent.directBufferAddress(source);
+            for (int endIndex = source.limit() & -STEP_BYTES; index < endIndex; index += STEP_BYTES) {
+                xorStep(targetAddress + index, sourceAddress + index);
+            }
         }
-        for (int index = wordCount * Long.BYTES; index < source.remaining(); index++) {
-            int targetIndex = target.position() + index;
-            target.put(targetIndex, (byte) (target.get(targetIndex) ^ source.get(index)));
+        for (; index < source.limit(); index++) {
+            target.put(index, (byte) (target.get(index) ^ source.get(index)));
         }
     }
 
-    /** The JIT vectorizes this loop over arrays, but not one over direct buffers. */
-    private static void xorWords(long[] target, long[] source, int count) {
-        for (int index = 0; index < count; index++) {
-            target[index] ^= source[index];
-        }
+    /** The node's compiler, C1, neither unrolls loops nor removes the bounds checks of buffers. */
+    private static void xorStep(long target, long source) {
+        xorWord(target, source);
+        xorWord(target + 8, source + 8);
+        xorWord(target + 16, source + 16);
+        xorWord(target + 24, source + 24);
+        xorWord(target + 32, source + 32);
+        xorWord(target + 40, source + 40);
+        xorWord(target + 48, source + 48);
+        xorWord(target + 56, source + 56);
+    }
+
+    private static void xorWord(long target, long source) {
+        PlatformDependent.putLong(target, PlatformDependent.getLong(target) ^ PlatformDependent.getLong(source));
     }
 }
