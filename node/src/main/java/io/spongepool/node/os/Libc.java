@@ -73,6 +73,9 @@ final class Libc {
 
     static native long sendfile(int target, int source, long[] offset, long length);
 
+    /** For calls that older C libraries do not wrap. */
+    static native long syscall(long number, long first, long second, long third, long fourth, long fifth, long sixth);
+
     static native int getdtablesize();
 
     static native int getpagesize();

@@ -1,9 +1,9 @@
 package io.spongepool.node.peer;
 
-import java.util.concurrent.Executor;
 import io.netty.channel.EventLoop;
 import io.spongepool.core.status.Metric;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -54,7 +54,8 @@ final class Router {
         return route != null;
     }
 
-    private synchronized @Nullable Route enqueueFrame(Destination destination, Frame frame, ObjLongConsumer<Route> dialer) {
+    private synchronized @Nullable Route enqueueFrame(
+            Destination destination, Frame frame, ObjLongConsumer<Route> dialer) {
         Route route = findRoute(destination);
         if (route == null) {
             route = createRoute(destination, null);

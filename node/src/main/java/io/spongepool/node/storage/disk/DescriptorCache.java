@@ -1,5 +1,6 @@
 package io.spongepool.node.storage.disk;
 
+import io.spongepool.node.os.CachedPageReader;
 import io.spongepool.node.os.ErrnoException;
 import io.spongepool.node.os.NativeFile;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.util.function.LongFunction;
 
 /**
  * The open segment files of one directory. An open file keeps its write errors, and the blocks that the file system has
- * set aside next to its end. Thread-safe; no system call runs under its lock.
+ * set aside next to its end. Thread-safe; no blocking call runs under its lock.
  */
 final class DescriptorCache {
     enum Mode {
@@ -24,11 +25,13 @@ final class DescriptorCache {
     /** One reference to a descriptor. */
     final class Handle implements AutoCloseable {
         final NativeFile file;
+        private final CachedPageReader reader;
         private final boolean writable;
         private int referenceCount = 1;
 
         private Handle(NativeFile file, boolean writable) {
             this.file = file;
+            this.reader = new CachedPageReader(file);
             this.writable = writable;
         }
 
@@ -80,6 +83,12 @@ final class DescriptorCache {
             tryCloseEldest(maxCount);
         }
         return handle;
+    }
+
+    /** Copies a range of an open segment if that cannot block. It takes no reference, since a last close can block. */
+    synchronized boolean tryReadRange(long id, int offset, int length, long targetAddress) {
+        Handle handle = handlesById.get(id);
+        return handle != null && handle.reader.tryReadRange(offset, length, targetAddress);
     }
 
     /** Closes a descriptor once its users are done. Call it after an unlink. */

@@ -33,12 +33,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes the system calls of one disk directory on its own threads, so that a hung disk does not delay the others. */
+/** Makes the blocking calls of one disk directory on its own threads, so that a hung disk does not delay the others. */
 final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NativeSegmentFiles.class);
     private static final int COPY_THREAD_COUNT =
             Math.min(8, Runtime.getRuntime().availableProcessors() + 1);
     private static final int RELEASE_THREAD_COUNT = 8;
+
+    /** Up to this length, cached pages are copied on the core executor, which saves two thread wake-ups. */
+    private static final int MAX_INLINE_READ_BYTES = 1 << 20;
 
     private interface Call<T> {
         T run() throws IOException;
@@ -174,6 +177,15 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
 
     @Override
     public void read(long segmentId, Range range, Callback<Payload> callback) {
+        if (range.length() > 0 && range.length() <= MAX_INLINE_READ_BYTES) {
+            ByteBuf buffer =
+                    allocator.directBuffer(range.length(), range.length()).writerIndex(range.length());
+            if (descriptors.tryReadRange(segmentId, range.offset(), range.length(), buffer.memoryAddress())) {
+                core.execute(() -> callback.onSuccess(new BufferPayload(buffer)));
+                return;
+            }
+            buffer.release();
+        }
         Call<Payload> call = createCall(segmentId, Mode.READ, file -> {
             ByteBuf buffer =
                     allocator.directBuffer(range.length(), range.length()).writerIndex(range.length());

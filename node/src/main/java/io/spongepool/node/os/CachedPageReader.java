@@ -1,0 +1,59 @@
+package io.spongepool.node.os;
+
+import com.sun.jna.Native;
+import com.sun.jna.Platform;
+import com.sun.jna.Pointer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Reads a file's cached pages without ever waiting for its disk. It needs Linux 6.5 and a file system that supports
+ * {@code RWF_NOWAIT}, and otherwise reads nothing. Not thread-safe.
+ */
+public final class CachedPageReader {
+    private static final int SYS_CACHESTAT = 451;
+    private static final int SYS_PREADV2 = Platform.isARM() ? 286 : 327;
+    private static final int RWF_NOWAIT = 8;
+    private static final int F_SETFL = 4;
+    private static final int O_NOATIME = 0x40000;
+    private static final int EAGAIN = 11;
+
+    /** A {@code cachestat_range} or an {@code iovec} precedes the five counters of {@code cachestat}. */
+    private static final int COUNTERS_OFFSET = 2 * Long.BYTES;
+
+    private static final ThreadLocal<Arguments> ARGUMENTS = ThreadLocal.withInitial(() -> {
+        ByteBuffer bytes =
+                ByteBuffer.allocateDirect(COUNTERS_OFFSET + 5 * Long.BYTES).order(ByteOrder.nativeOrder());
+        return new Arguments(bytes, Pointer.nativeValue(Native.getDirectBufferPointer(bytes)));
+    });
+
+    private record Arguments(ByteBuffer bytes, long address) {}
+
+    private final int descriptor;
+    private boolean supported;
+
+    /** Borrows {@code file}, and turns off its access time, whose update can wait for the file system's journal. */
+    public CachedPageReader(NativeFile file) {
+        descriptor = file.descriptor;
+        supported = Libc.fcntl(descriptor, F_SETFL, O_NOATIME) == 0;
+    }
+
+    /** Copies a non-empty range to {@code targetAddress}, and returns false unless that was possible for all of it. */
+    public boolean tryReadRange(long offset, int length, long targetAddress) {
+        if (!supported) {
+            return false;
+        }
+        Arguments arguments = ARGUMENTS.get();
+        // For a missing page, RWF_NOWAIT still submits a read, which blocks while the disk's queue is full.
+        arguments.bytes.putLong(0, offset).putLong(Long.BYTES, length);
+        long result = Libc.syscall(
+                SYS_CACHESTAT, descriptor, arguments.address, arguments.address + COUNTERS_OFFSET, 0, 0, 0);
+        long pageCount = (offset + length - 1) / MemoryMapping.PAGE_BYTES - offset / MemoryMapping.PAGE_BYTES + 1;
+        if (result == 0 && arguments.bytes.getLong(COUNTERS_OFFSET) == pageCount) {
+            arguments.bytes.putLong(0, targetAddress);
+            result = Libc.syscall(SYS_PREADV2, descriptor, arguments.address, 1, offset, 0, RWF_NOWAIT);
+        }
+        supported = result >= 0 || Native.getLastError() == EAGAIN;
+        return result == length;
+    }
+}
