@@ -70,7 +70,10 @@ final class ReadPipeline extends BufferHolder {
 
     /** Requests the first {@code headBytes} of a stream that has not read yet. Returns false if memory has run out. */
     boolean submitHead(int headBytes) {
-        return runEndOffset > 0 || submitRanges(Math.min(endOffset, headBytes), session.firstCallBytes, 0);
+        // A locked stream may be closing, and would not release these buffers.
+        return runEndOffset > 0
+                || streamLock.isLocked()
+                || submitRanges(Math.min(endOffset, headBytes), session.firstCallBytes, 0);
     }
 
     /** Call it before a read of {@code length} bytes. */
