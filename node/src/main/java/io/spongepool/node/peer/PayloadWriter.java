@@ -3,7 +3,6 @@ package io.spongepool.node.peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.spongepool.core.status.Metric;
-import io.spongepool.node.buffer.FileRangeBuffer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ final class PayloadWriter {
             context.getCounter(Metric.PEER_SENT_BYTES_TOTAL).add(slice.readableBytes());
             context.getCounter(Metric.PEER_PAYLOAD_SOCKET_BYTES_TOTAL).add(slice.readableBytes());
             long delayNanos = context.sendLimiter.consumeBytes(slice.readableBytes());
-            channel.writeAndFlush(FileRangeBuffer.createMessage(slice));
+            channel.writeAndFlush(slice);
             if (delayNanos > 0) {
                 rateLimited = true;
                 channel.eventLoop().schedule(this::resumeWriting, delayNanos, TimeUnit.NANOSECONDS);

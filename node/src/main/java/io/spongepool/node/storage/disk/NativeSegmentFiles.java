@@ -175,52 +175,8 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
         });
     }
 
-    /** Measures the bound of sendfile's gain. It is unsafe: an evicted page blocks the event loop. */
-    private static final boolean SENDFILE = Boolean.getBoolean("spongepool.experiment.sendfile");
-
-    private record MappedSegment(java.nio.channels.FileChannel file, java.nio.ByteBuffer bytes) {}
-
-    private final Map<Long, MappedSegment> mappedSegments = new LinkedHashMap<>();
-
-    private Payload mapRange(long segmentId, Range range) {
-        try {
-            MappedSegment segment = mappedSegments.get(segmentId);
-            if (segment == null || segment.bytes.capacity() < range.getEnd()) {
-                var file = segment != null
-                        ? segment.file
-                        : new java.io.RandomAccessFile(
-                                        directory.getSegmentPath(segmentId).toFile(), "rw")
-                                .getChannel();
-                segment = new MappedSegment(
-                        file, file.map(java.nio.channels.FileChannel.MapMode.READ_WRITE, 0, file.size()));
-                mappedSegments.put(segmentId, segment);
-            }
-            return new BufferPayload(new io.spongepool.node.buffer.FileRangeBuffer(
-                    segment.file, range.offset(), segment.bytes.slice(range.offset(), range.length())));
-        } catch (IOException e) {
-            throw new java.io.UncheckedIOException(e);
-        }
-    }
-
-    @SuppressWarnings("deprecation")
-    private void unmapSegment(long segmentId) {
-        MappedSegment segment = mappedSegments.remove(segmentId);
-        if (segment != null) {
-            io.netty.util.internal.PlatformDependent.freeDirectBuffer(segment.bytes);
-            startHint(releasers, () -> {
-                segment.file.close();
-                return true;
-            });
-        }
-    }
-
     @Override
     public void read(long segmentId, Range range, Callback<Payload> callback) {
-        if (SENDFILE && range.length() >= 32 << 10) {
-            Payload data = mapRange(segmentId, range);
-            core.execute(() -> callback.onSuccess(data));
-            return;
-        }
         if (range.length() > 0 && range.length() <= MAX_INLINE_READ_BYTES) {
             ByteBuf buffer =
                     allocator.directBuffer(range.length(), range.length()).writerIndex(range.length());
@@ -330,7 +286,6 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
 
     @Override
     public void unlink(long segmentId, Callback<Boolean> callback) {
-        unmapSegment(segmentId);
         startCall(
                 releasers,
                 () -> {
