@@ -21,7 +21,6 @@ final class HeadPrefetcher {
     private long lastPrefetchedId = -1;
     private int sequentialCount;
     private int prefetchedCount;
-    private boolean opening;
 
     void addFile(NodeFile file) {
         filesById.put(file.id, file);
@@ -29,16 +28,6 @@ final class HeadPrefetcher {
 
     void removeFile(NodeFile file) {
         filesById.remove(file.id);
-    }
-
-    /** {@code firstCall} tells whether the call that needs the range starts at its file's first byte. */
-    void onRangeNeeded(boolean firstCall) {
-        opening = firstCall;
-    }
-
-    /** Returns how many more files may be started before any stream makes its second call. */
-    int countExpectedFiles() {
-        return opening ? filesById.size() : 0;
     }
 
     /** Call it when a stream has requested the first {@code headBytes} of {@code file}. */

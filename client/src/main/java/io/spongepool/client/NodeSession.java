@@ -55,6 +55,9 @@ final class NodeSession {
     /** The length of the last call that read a file's first bytes. */
     int firstCallBytes;
 
+    /** Whether the last call that needed a range was such a call. */
+    boolean startingRuns;
+
     /** The node's refusal of the last append, if any, and the time up to which it is taken to hold for the next. */
     @Nullable
     RequestFailure refusal;

@@ -122,11 +122,7 @@ final class ReadPipeline extends BufferHolder {
                     Math.min(BlockFormat.toOffset(callEndPosition + callBytes), runEndOffset + MAX_READ_AHEAD_BYTES);
             callReadAheadNanos = System.nanoTime();
         }
-        // Each run that a merge has yet to open will need a page.
-        long reservedBytes = Math.max(
-                Math.min(memory.limitBytes / 4, (long) session.unreadFileCount * PAGE_BYTES),
-                Math.min(memory.limitBytes * 5L / 8, (long) session.heads.countExpectedFiles() * PAGE_BYTES));
-        long maxReadBytes = memory.limitBytes * 3L / 4 - reservedBytes;
+        long maxReadBytes = computeMaxReadBytes();
         for (long offset = getNextOffset(runEndOffset);
                 offset < Math.min(endOffset, limitOffset);
                 offset = getNextOffset(offset)) {
@@ -207,7 +203,7 @@ final class ReadPipeline extends BufferHolder {
         try {
             memory.addHolder(this);
             session.firstCallBytes = blockOffset == 0 ? currentCallBytes : session.firstCallBytes;
-            session.heads.onRangeNeeded(endPosition <= currentCallBytes);
+            session.startingRuns = endPosition <= currentCallBytes;
             lastCallBytes = currentCallBytes;
             callEndPosition = endPosition;
             shareBytes = memory.getShareBytes(session.unreadFileCount);
@@ -290,6 +286,17 @@ final class ReadPipeline extends BufferHolder {
             }
         }
         return true;
+    }
+
+    /** Returns the bytes that all streams may hold after a read-ahead. */
+    private long computeMaxReadBytes() {
+        long limitBytes = memory.limitBytes;
+        // A stream without a second page waits for a round trip, so a very wide merge leaves writers less.
+        long bytes =
+                Math.max(limitBytes * 3 / 4, Math.min(limitBytes * 15 / 16, 2L * PAGE_BYTES * memory.getHolderCount()));
+        // Each run that a merge has yet to open will need a page.
+        long maxReservedBytes = session.startingRuns ? limitBytes * 5 / 8 : limitBytes / 4;
+        return bytes - Math.min(maxReservedBytes, (long) session.unreadFileCount * PAGE_BYTES);
     }
 
     /** Returns the bytes that the stream should hold. They grow with the bytes that it has read in sequence. */
