@@ -96,6 +96,7 @@ final class WriteBackQueue {
     private final Volume volume;
     private final Map<Segment, DirtySegment> dirtySegments = new LinkedHashMap<>();
     private long unwrittenBytes;
+    private int callCount;
 
     WriteBackQueue(DiskContext context, Volume volume) {
         this.context = context;
@@ -170,11 +171,13 @@ final class WriteBackQueue {
     /** Prefers long extents. The age in the score bounds the wait of short ones. */
     @Nullable
     Candidate selectCandidate(@Nullable Candidate previousBest, boolean aboveThreshold, boolean earlyWrites) {
+        // Exclusive calls run serially, and each waits behind the other job. A short extent grows meanwhile.
+        long minBytes = callCount > 0 && volume.device.isShared() ? volume.device.getTurnBytes() / 2 : 0;
         Candidate best = previousBest;
         long maxAgeNanos = context.settings.writeBackDelay().toNanos();
         long nowNanos = context.getNanos();
         for (DirtySegment dirty : dirtySegments.values()) {
-            if (dirty.queuedSlots.isEmpty()) {
+            if (dirty.queuedSlots.isEmpty() || (dirty.queuedBytes < minBytes && !dirty.urgent)) {
                 continue;
             }
             long ageNanos = nowNanos - dirty.queuedSlots.firstEntry().getValue().sinceNanos;
@@ -197,17 +200,20 @@ final class WriteBackQueue {
         int offset = slots.get(0).range.offset();
         Range range = new Range(offset, slots.get(slots.size() - 1).range.getEnd() - offset);
         int bytes = slots.stream().mapToInt(slot -> slot.range.length()).sum();
+        callCount++;
         volume.writeBacks.<Boolean>runCall(
                 volume.device.isShared()
                         ? callback -> volume.files.writeBackExclusively(dirty.segment.id, range, callback)
                         : callback -> volume.files.writeBack(dirty.segment.id, range, callback),
                 Callback.of(
                         unused -> {
+                            callCount--;
                             volume.recordWriteBack(bytes);
                             slots.forEach(slot -> finishSlot(dirty, slot, true));
                             onComplete.accept(bytes);
                         },
                         failure -> {
+                            callCount--;
                             onWriteBackFailure(dirty.segment, failure);
                             onComplete.accept(bytes);
                         }));

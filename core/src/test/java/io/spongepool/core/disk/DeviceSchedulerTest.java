@@ -13,6 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disk transfers 100 MiB/s and seeks in 8 ms. */
 class DeviceSchedulerTest extends StoreTestBase {
+    private int writeBackCount;
+
+    @Override
+    public void onWriteBack(long bytes) {
+        writeBackCount++;
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 10, 50})
     void writesInterleavedStreamsAtDiskRateThroughShallowQueue(int streamCount) {
@@ -71,6 +78,22 @@ class DeviceSchedulerTest extends StoreTestBase {
         assertThat(measureMillisUntil(() -> evictionCount == 1000)).isBetween(12_500L, 15_000L);
         assertThat(store.getWriteBytesPerSecond() / MIB).isBetween(65L, 80L);
         assertThat(store.isContended()).isTrue();
+    }
+
+    /** Write-backs run serially, and each waits 10 ms for the other job, so 320 fit in these 3.2 s. */
+    @Test
+    void joinsSlotsThatArriveDuringWriteBackBesideStreamingJob() {
+        startStore(disk);
+        store.setCacheLimits(0, MIB, 0);
+        disk.startForeignReader(MIB);
+        clock.runForMillis(3000);
+        for (int index = 0; index < 1600; index++) {
+            writeSlots(1, MIB / 8, 1);
+            clock.runForMillis(2);
+        }
+
+        assertThat(measureMillisUntil(() -> store.getUnwrittenBytes() == 0)).isLessThan(200);
+        assertThat(writeBackCount).isBetween(1, 320);
     }
 
     @ParameterizedTest(name = "urgent: {0}")
