@@ -137,7 +137,9 @@ final class GrantTable implements GrantService {
     private long computeMaxBytes(Session session, Grant grant) {
         long roomBytes = capacity.getGrantableBytes();
         long bytes = Math.max(grant.limitBytes, getGuaranteedBytes());
-        if (roomBytes >= MIN_STEP_BYTES) {
+        // Own files count as unwritten for writeBackNanos, which would shorten the extents of a spill that uses the
+        // disks.
+        if (roomBytes >= MIN_STEP_BYTES && session.getStoredBytes().localDisk() == 0) {
             bytes = Math.max(bytes, grant.charge.memoryBytes() + roomBytes);
         }
         long quotaRoomBytes = Math.min(quota.getRoomBytes(session), session.getMemoryQuotaRoomBytes(settings));
