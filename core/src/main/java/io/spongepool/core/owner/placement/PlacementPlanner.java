@@ -15,8 +15,8 @@ public final class PlacementPlanner {
     /** The same if other tasks or jobs wait. */
     private static final double BUSY_DISK_PRICE = 0.5;
 
-    /** Below this ratio to the local disks' rate, a merge cannot keep the link busy, because its buffers are too short. */
-    private static final double SLOW_LINK_RATIO = 2.0 / 3;
+    /** A merge's buffers are too short to keep a path busy whose rate is below this ratio to the other path's. */
+    private static final double SLOW_PATH_RATIO = 2.0 / 3;
 
     /** What to do with the next chunks. */
     public enum Action {
@@ -101,7 +101,9 @@ public final class PlacementPlanner {
         if (local.hasMemory()) {
             return new Choice(Action.LOCAL, local, transferCost);
         }
-        double plainCost = 2 * transferCost + getReadCost(snapshot, Tier.LOCAL_DISK);
+        // With a higher cost than a local file's, the task would wait for holders that are slower than its own disks.
+        double plainCost =
+                2 * transferCost + Math.min(1.0 / local.bytesPerSecond(), getReadCost(snapshot, Tier.LOCAL_DISK));
         double copyCost =
                 transferCost + 1.0 / snapshot.linkBytesPerSecond() + getReadCost(snapshot, Tier.REMOTE_MEMORY);
         // Beside a disk that is nearly as fast as the link, a copy saves less than its CPU time costs.
@@ -147,11 +149,15 @@ public final class PlacementPlanner {
     /** A merge reads all tiers at once. It is expected to get half of the time of the holders' disks. */
     private static double getMergeSeconds(Snapshot snapshot, TierBytes bytes) {
         double linkRate = (double) snapshot.linkBytesPerSecond();
-        double readRate = linkRate * Math.min(1, linkRate / snapshot.local().bytesPerSecond() / SLOW_LINK_RATIO);
+        double diskRate = (double) snapshot.local().bytesPerSecond();
         return Math.max(
-                (double) bytes.localDisk() / snapshot.local().bytesPerSecond(),
+                (double) bytes.localDisk() / getMergeRate(diskRate, linkRate),
                 Math.max(
-                        (double) (bytes.remoteMemory() + bytes.remoteDisk()) / readRate,
+                        (double) (bytes.remoteMemory() + bytes.remoteDisk()) / getMergeRate(linkRate, diskRate),
                         (double) bytes.remoteDisk() / snapshot.holderDiskBytesPerSecond() * 2));
+    }
+
+    private static double getMergeRate(double rate, double otherRate) {
+        return rate * Math.min(1, rate / otherRate / SLOW_PATH_RATIO);
     }
 }

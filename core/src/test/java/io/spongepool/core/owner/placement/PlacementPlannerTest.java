@@ -15,9 +15,9 @@ class PlacementPlannerTest {
         local memory is nearest             | OPEN memory 150        | OPEN memory 1000          | 0   | 0    | -              | LOCAL
         remote memory spares the disk       | OPEN disk 150          | OPEN memory 1000          | 0   | 0    | backlog        | STRIPE
         a slow writer waits for the link    | OPEN disk 150          | BACKED_UP memory 1000     | 0   | 1000 | -              | WAIT
-        the disk adds to a full link        | OPEN disk 150          | BACKED_UP memory 1000     | 100 | 1000 | backlog        | LOCAL
-        but not if it delays the read       | OPEN disk 150          | BACKED_UP memory 1000     | 200 | 1000 | backlog copy   | WAIT
-        or if other jobs use it             | OPEN disk 150 busy     | BACKED_UP memory 1000     | 100 | 1000 | backlog        | WAIT
+        the disk adds to a full link        | OPEN disk 150          | BACKED_UP memory 1000     | 20  | 1000 | backlog        | LOCAL
+        but not if it delays the read       | OPEN disk 150          | BACKED_UP memory 1000     | 50  | 1000 | backlog copy   | WAIT
+        or if other jobs use it             | OPEN disk 150 busy     | BACKED_UP memory 1000     | 20  | 1000 | backlog        | WAIT
         a busy disk beats slower holders    | OPEN disk 75 busy      | BACKED_UP memory 30       | 900 | 1000 | backlog        | LOCAL
         a clean copy saves the read         | OPEN disk 150          | BACKED_UP memory 200      | 900 | 1000 | backlog copy   | LOCAL_WITH_CLEAN_COPY
         without one the holders are faster  | OPEN disk 150          | BACKED_UP memory 200      | 900 | 1000 | backlog        | WAIT
