@@ -50,6 +50,18 @@ class TaskOrderTest {
         assertThat(ScaleSimulation.run(scenario, 1).get(SLOWEST)).isGreaterThan(3.2);
     }
 
+    /** The first task has filled the pool of 39 MB when two of 8 MB start on its worker. */
+    @Test
+    void keepsSmallTasksInLocalMemoryBesideLargeOne() {
+        ScaleScenario scenario = ScaleScenarios.create("peak", 5)
+                .withTasks(task -> task.workerIndex() == 0
+                        ? new Task(0, 84_000_000, task.runBytes(), 0, 8_000_000, false)
+                        : new Task(0, 8_000_000, task.runBytes(), 12 * SECOND, 4_000_000, false));
+
+        assertThat(ScaleSimulation.run(scenario, 1).get("share of LOCAL_MEMORY"))
+                .isGreaterThan(0.5);
+    }
+
     /** On its own disk, this task would take over 4 s. */
     @Test
     void servesSmallTaskAtOnceAmongLargeOnes() {

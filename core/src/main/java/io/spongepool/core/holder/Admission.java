@@ -18,8 +18,6 @@ import java.util.function.Consumer;
 
 /** Answers puts from the capacity that this node really has, and sets the owners' windows. */
 final class Admission {
-    private static final int MAX_WINDOW_CHUNKS = 8;
-    private static final long MIN_WINDOW_LIMIT_BYTES = 1 << 20;
     private static final long LINK_QUEUE_NANOS = 30 * Durations.MILLISECOND;
     private static final long MAX_DISK_QUEUE_NANOS = Durations.SECOND;
 
@@ -197,8 +195,6 @@ final class Admission {
         long sharedBytes = Math.min(
                 context.settings.getInboundBufferBytes(),
                 Durations.getBytesIn(LINK_QUEUE_NANOS, context.settings.getLinkBytesPerSecond()));
-        long limitBytes = Math.max(MIN_WINDOW_LIMIT_BYTES, (long) MAX_WINDOW_CHUNKS * context.settings.getChunkBytes());
-        return (int) Math.min(
-                Integer.MAX_VALUE, Math.min(limitBytes, sharedBytes / Math.max(1, ranking.getWriterCount())));
+        return (int) Math.min(Integer.MAX_VALUE, sharedBytes / Math.max(1, ranking.getWriterCount()));
     }
 }

@@ -35,11 +35,9 @@ public final class WorkingSet {
     /** Below {@link #MAX_HOLDER_FACTOR}, so that full members can still be replaced. */
     private static final int MAX_REBALANCE_HOLDER_FACTOR = 2;
 
-    private static final long START_UP_NANOS = 20 * Durations.SECOND;
     private static final long ACTIVE_NANOS = Durations.SECOND;
     private static final long ROTATION_INTERVAL_NANOS = 10 * Durations.SECOND;
-    private static final long FULL_PROBE_INTERVAL_NANOS = 300 * Durations.MILLISECOND;
-    private static final long IDLE_PROBE_INTERVAL_NANOS = 5 * Durations.SECOND;
+    private static final long PROBE_INTERVAL_NANOS = Durations.SECOND;
 
     /** What a holder offers, worst first. */
     private enum Offer {
@@ -109,11 +107,8 @@ public final class WorkingSet {
         }
         membership.refreshSample();
         for (RemoteHolder holder : members) {
-            long intervalNanos = getOffer(holder) == Offer.MEMORY && !holder.isCongested()
-                    ? IDLE_PROBE_INTERVAL_NANOS
-                    : FULL_PROBE_INTERVAL_NANOS;
-            if (holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) >= intervalNanos) {
-                holders.probeHolder(holder, intervalNanos);
+            if (holder.getHealth().getReplyAgeNanos(context.getRunningNanos()) >= PROBE_INTERVAL_NANOS) {
+                holders.probeHolder(holder, PROBE_INTERVAL_NANOS);
             }
         }
     }
@@ -203,7 +198,7 @@ public final class WorkingSet {
     private boolean rotateIn(RemoteHolder candidate) {
         // A new node follows every sample, or all nodes that start together would keep the earliest members.
         if (context.getRunningNanos() - lastRotationNanos < ROTATION_INTERVAL_NANOS
-                && (isActive() || context.getRunningNanos() > START_UP_NANOS)) {
+                && (isActive() || context.getRunningNanos() > ROTATION_INTERVAL_NANOS)) {
             return false;
         }
 

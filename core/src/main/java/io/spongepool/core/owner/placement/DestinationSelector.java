@@ -44,7 +44,7 @@ public final class DestinationSelector {
 
     StripeOffer describeStripe(Session session, int slotBytes, boolean memoryAllowed) {
         int maxCount = Math.min(context.settings.getStripeWidth(), workingSet.getMaxStripeWidth()) + 1;
-        HolderChooser.Request request = new HolderChooser.Request(slotBytes, memoryAllowed, false);
+        HolderChooser.Request request = new HolderChooser.Request(slotBytes, memoryAllowed);
         // A disk that its own node needs is used only when this node's disks are full.
         boolean busyAllowed = capacity.getDiskFreeBytes() < slotBytes;
         long priority = getPriority(session);
@@ -123,12 +123,12 @@ public final class DestinationSelector {
                         >= slotBytes;
         boolean localMemory = memoryAllowed
                 && purpose != Move.Purpose.LOCAL_DISK_PLACEMENT
-                && capacity.getPoolFreeBytes() >= slotBytes;
+                && (purpose == Move.Purpose.LOCAL_MEMORY_PLACEMENT || capacity.getPoolFreeBytes() >= slotBytes);
         Destination local = localMemory ? Destination.Local.MEMORY : Destination.Local.DISK;
         if (purpose == Move.Purpose.LOCAL_MEMORY_PLACEMENT || purpose == Move.Purpose.LOCAL_DISK_PLACEMENT) {
             return localSpace ? local : Destination.Local.NO_SPACE;
         }
-        HolderChooser.Request request = new HolderChooser.Request(slotBytes, memoryAllowed, chunk.isParity());
+        HolderChooser.Request request = new HolderChooser.Request(slotBytes, memoryAllowed);
         List<RemoteHolder> holders = listEligibleHolders(chunk);
         holders.removeIf(holder -> !request.fits(holder) || (localSpace && holder.isDiskBusy()));
         boolean localOpen =

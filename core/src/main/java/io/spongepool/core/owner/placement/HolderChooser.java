@@ -10,17 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses among the holders whose cost for a chunk is near the lowest. See journal/holder-choice.md. */
 final class HolderChooser {
-    /** The cost of a later read from disk, in percent of congestion. */
-    private static final int DISK_READ_COST = 30;
-
     /** Loads are stale, so the cheapest holder would be the same one for every owner. */
     private static final int COST_TOLERANCE = 20;
 
     /** Exceeds every congestion. */
     private static final long LAST_RESORT_COST = 1L << Integer.SIZE;
 
-    /** What a chunk needs. Parity is rarely read, so it takes a disk tier before data does. */
-    record Request(int slotBytes, boolean memoryAllowed, boolean parity) {
+    /** What a chunk needs. */
+    record Request(int slotBytes, boolean memoryAllowed) {
         boolean fitsMemoryOf(RemoteHolder holder) {
             return memoryAllowed && holder.getFreeMemoryBytes() >= slotBytes;
         }
@@ -62,30 +59,18 @@ final class HolderChooser {
                         request.fitsMemoryOf(holder) ? holder.getFreeMemoryBytes() : Long.MAX_VALUE));
         RemoteHolder first = drawWeighted(preferred, weight);
         RemoteHolder second = drawWeighted(preferred, weight);
-        return isBetter(first, second, weight) ? first : second;
+        if (first.getPutBytes() != second.getPutBytes()) {
+            return first.getPutBytes() < second.getPutBytes() ? first : second;
+        }
+        return first.isFullerThan(second) ? second : first;
     }
 
     private long getCost(RemoteHolder holder, Request request) {
-        long diskCost = context.settings.isTierOrderStrict()
-                ? LAST_RESORT_COST
-                : (request.parity() ? COST_TOLERANCE + 1 : DISK_READ_COST);
+        // A disk tier is drawn only if it is less congested than every holder with memory.
+        long diskCost = context.settings.isTierOrderStrict() ? LAST_RESORT_COST : COST_TOLERANCE + 1;
         return holder.getLoad().congestionPercent()
                 + (request.fitsMemoryOf(holder) ? 0 : diskCost)
                 + (holder.isDiskBusy() ? LAST_RESORT_COST : 0);
-    }
-
-    private static boolean isBetter(RemoteHolder first, RemoteHolder second, ToLongFunction<RemoteHolder> weight) {
-        if (first.getPutBytes() != second.getPutBytes()) {
-            return first.getPutBytes() < second.getPutBytes();
-        }
-        if (first.isFullerThan(second) || second.isFullerThan(first)) {
-            return second.isFullerThan(first);
-        }
-        // A holder divides its inbound budget among its active owners, so a larger window means less competition.
-        if (first.getLoad().windowBytes() != second.getLoad().windowBytes()) {
-            return first.getLoad().windowBytes() > second.getLoad().windowBytes();
-        }
-        return weight.applyAsLong(first) >= weight.applyAsLong(second);
     }
 
     private RemoteHolder drawWeighted(List<RemoteHolder> candidates, ToLongFunction<RemoteHolder> weight) {

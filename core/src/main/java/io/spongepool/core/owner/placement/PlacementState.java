@@ -17,7 +17,6 @@ import java.util.function.IntSupplier;
 
 /** Tracks the placements in flight, and describes the node's state to the {@link PlacementPlanner}. */
 public final class PlacementState {
-    private static final long MAX_SMALL_FILE_RESERVE_BYTES = 64 << 20;
     private static final long ABORT_BACKOFF_NANOS = 50 * Durations.MILLISECOND;
 
     /** An action. {@code width} is the most data chunks of a stripe, and {@code inMemory} the tier of a local chunk. */
@@ -74,9 +73,10 @@ public final class PlacementState {
         long requiredBytes =
                 chunk.getSlotBytes() + Math.max(0, localPlacementBytes.get() - queue.getPendingBytes(true));
         boolean small = file.isSealed() && file.getLength() <= 2L * context.settings.getChunkBytes();
-        // Large files leave a reserve to small ones.
-        long reserveBytes = small ? 0 : Math.min(MAX_SMALL_FILE_RESERVE_BYTES, capacity.getPoolLimitBytes() / 32);
-        boolean hasMemory = capacity.getPoolFreeBytes() - reserveBytes >= requiredBytes
+        // A local file would push older pages out of the cache, so a small session displaces the oldest chunks too.
+        boolean displaces = Math.max(session.getExpectedBytes(), session.getTotalWrittenBytes()) + requiredBytes
+                <= capacity.getPoolLimitBytes() / 2;
+        boolean hasMemory = (displaces || capacity.getPoolFreeBytes() >= requiredBytes)
                 && session.isWithinQuota(context.settings, requiredBytes);
         boolean hasSpace = capacity.getDiskFreeBytes() >= requiredBytes;
         long burstBytes = disk.isContended() && !small ? queue.getIdleDiskBurstBytes() : queue.getBurstBytes(true);
