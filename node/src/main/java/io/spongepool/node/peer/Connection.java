@@ -9,6 +9,11 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
+import io.spongepool.node.peer.addressing.Peer;
+import io.spongepool.node.peer.codec.Frame;
+import io.spongepool.node.peer.codec.FrameDecoder;
+import io.spongepool.node.peer.codec.FrameType;
+import io.spongepool.node.peer.codec.RoutingMessage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -176,7 +181,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
                 && reply.requestId() == RoutingProtocol.LIVENESS_REQUEST_ID) {
             routing.onLivenessReply(peer);
         } else {
-            if (getPayloadBytes(message) >= PayloadLink.MIN_PAYLOAD_BYTES) {
+            if (getPayloadBytes(message) >= Frame.MIN_DETACHED_BYTES) {
                 payloadLink.dialOnce();
             }
             receivedMessages.add(message);

@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.spongepool.node.peer.codec.Frame;
+import io.spongepool.node.peer.codec.RoutingMessage;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,6 @@ final class PayloadLink {
     static final int MIN_VERSION = 3;
     static final int MAGIC = 0x53504e44; // "SPND"
     static final int PREAMBLE_BYTES = Integer.BYTES + 2 * Long.BYTES;
-    /** Below this length, a second system call on each side costs more than TLS. */
-    static final int MIN_PAYLOAD_BYTES = 32 << 10;
 
     private final PeerContext context;
     private final Connection connection;

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
 import io.spongepool.core.status.Metric;
+import io.spongepool.node.peer.codec.Frame;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -1,5 +1,6 @@
 package io.spongepool.node.peer;
 
+import io.spongepool.node.peer.codec.RoutingMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -12,6 +12,8 @@ import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.port.Network;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
+import io.spongepool.node.peer.addressing.Destination;
+import io.spongepool.node.peer.codec.Frame;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -2,6 +2,8 @@ package io.spongepool.node.peer;
 
 import io.netty.channel.EventLoop;
 import io.spongepool.core.status.Metric;
+import io.spongepool.node.peer.addressing.Destination;
+import io.spongepool.node.peer.addressing.Peer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,6 +1,10 @@
 package io.spongepool.node.peer;
 
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.node.peer.addressing.Destination;
+import io.spongepool.node.peer.addressing.Peer;
+import io.spongepool.node.peer.codec.Frame;
+import io.spongepool.node.peer.codec.RoutingMessage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;

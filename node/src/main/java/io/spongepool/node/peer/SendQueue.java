@@ -1,5 +1,6 @@
 package io.spongepool.node.peer;
 
+import io.spongepool.node.peer.codec.Frame;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;

@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.spongepool.node.peer.addressing.Destination;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;

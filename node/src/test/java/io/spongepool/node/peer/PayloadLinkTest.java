@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
+import io.spongepool.node.peer.codec.Frame;
 import io.spongepool.node.security.CredentialFiles;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
@@ -68,7 +69,7 @@ class PayloadLinkTest {
                 boolean encrypted = random.nextInt(4) > 0;
                 if (pendingLengths.add((long) length)) {
                     pair.get(0).sendTo(pair.get(1), createReply(length, encrypted));
-                    expectedBytes += encrypted && length >= PayloadLink.MIN_PAYLOAD_BYTES ? length : 0;
+                    expectedBytes += encrypted && length >= Frame.MIN_DETACHED_BYTES ? length : 0;
                 }
             }
             while (!pendingLengths.isEmpty()) {
@@ -150,7 +151,7 @@ class PayloadLinkTest {
 
     private void establishLink(TestPeer dialer, TestPeer acceptor) throws InterruptedException {
         while (dialer.getMetric(Metric.PEER_PAYLOAD_SOCKET_BYTES_TOTAL) == 0) {
-            dialer.sendTo(acceptor, createReply(PayloadLink.MIN_PAYLOAD_BYTES, true));
+            dialer.sendTo(acceptor, createReply(Frame.MIN_DETACHED_BYTES, true));
             takeVerifiedReply(acceptor);
         }
     }

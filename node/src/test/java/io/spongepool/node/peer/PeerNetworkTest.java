@@ -16,6 +16,8 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
+import io.spongepool.node.peer.codec.Frame;
+import io.spongepool.node.peer.codec.Preamble;
 import io.spongepool.node.security.CredentialFiles;
 import io.spongepool.node.security.Credentials;
 import java.io.File;

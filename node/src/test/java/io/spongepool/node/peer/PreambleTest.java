@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.spongepool.node.peer.codec.Preamble;
 import org.junit.jupiter.api.Test;
 
 class PreambleTest {

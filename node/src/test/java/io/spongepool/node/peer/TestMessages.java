@@ -21,6 +21,8 @@ import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.peer.codec.Frame;
+import io.spongepool.node.peer.codec.Preamble;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.util.List;

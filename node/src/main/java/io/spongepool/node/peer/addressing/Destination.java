@@ -1,4 +1,4 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.addressing;
 
 import io.spongepool.core.message.PeerMessage;
 
@@ -6,13 +6,13 @@ import io.spongepool.core.message.PeerMessage;
  * The receiver that a message is meant for: the node that advertises {@code address}. With {@code aliasAllowed}, a
  * node to which the host name resolves also counts, because {@code cluster.seeds} may list a node under another name.
  */
-record Destination(String address, boolean aliasAllowed) {
-    static Destination createExact(String address) {
+public record Destination(String address, boolean aliasAllowed) {
+    public static Destination createExact(String address) {
         return new Destination(address, false);
     }
 
     /** Only requests to a tracker may follow an alias. Chunks and leases belong to one advertised address. */
-    static Destination createForMessage(String address, PeerMessage message) {
+    public static Destination createForMessage(String address, PeerMessage message) {
         return new Destination(
                 address,
                 message instanceof PeerMessage.Report

@@ -1,4 +1,4 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.codec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.UUID;
 
 /** The body of a {@link FrameType#ROUTING} frame. The transport handles it; the state machines never see it. */
-sealed interface RoutingMessage {
+public sealed interface RoutingMessage {
     int MAX_IP_ADDRESS_COUNT = 16;
 
     /** The first byte of the body is the ordinal, so new kinds go at the end. */
@@ -50,7 +50,7 @@ sealed interface RoutingMessage {
     /** {@code error} is empty after a success. */
     record EchoReply(long requestId, String error, ByteBuffer content) implements RoutingMessage {}
 
-    /** Lets the dialing side open a {@link PayloadLink}, which starts with {@code token}. */
+    /** Lets the dialing side open a payload socket, which starts with {@code token}. */
     record PayloadOffer(UUID token) implements RoutingMessage {}
 
     /** The payload socket has been accepted. */

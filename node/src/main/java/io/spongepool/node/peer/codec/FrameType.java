@@ -1,7 +1,7 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.codec;
 
 /** The first byte of a frame is the ordinal of its type, so new types go at the end. */
-enum FrameType {
+public enum FrameType {
     HELLO,
     /** The sender's last frame on a connection that it closes in order. */
     GOODBYE,
@@ -32,11 +32,11 @@ enum FrameType {
     RETAIN_CLEAN_COPIES;
 
     /** Returns the first protocol version that has this type. */
-    int getMinVersion() {
+    public int getMinVersion() {
         return compareTo(SUMMARY_REPLY) <= 0 ? 1 : 2;
     }
 
-    boolean hasPayload() {
+    public boolean hasPayload() {
         return this == PUT || this == GET_REPLY;
     }
 }

@@ -1,6 +1,7 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.addressing;
 
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.node.peer.codec.RoutingMessage;
 import java.net.InetAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The IP addresses of other nodes by advertised address, for names that resolve wrongly or not at all. Thread-safe. */
-final class AddressBook {
+public final class AddressBook {
     private final Map<String, List<InetAddress>> entries = new LinkedHashMap<>(16, 0.75f, true) {
         @Override
         protected boolean removeEldestEntry(Map.Entry<String, List<InetAddress>> eldest) {
@@ -16,7 +17,7 @@ final class AddressBook {
         }
     };
 
-    synchronized void putIpAddresses(String address, Stream<InetAddress> ipAddresses) {
+    public synchronized void putIpAddresses(String address, Stream<InetAddress> ipAddresses) {
         entries.put(
                 address,
                 ipAddresses
@@ -25,7 +26,7 @@ final class AddressBook {
                         .toList());
     }
 
-    synchronized List<InetAddress> getIpAddresses(String address) {
+    public synchronized List<InetAddress> getIpAddresses(String address) {
         return entries.getOrDefault(address, List.of());
     }
 }

@@ -1,4 +1,4 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.addressing;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The IP addresses on which this node listens. Thread-safe. */
-final class LocalAddresses {
+public final class LocalAddresses {
     private static final Logger LOG = LoggerFactory.getLogger(LocalAddresses.class);
 
     /** Listing the interfaces of a host with hundreds of containers is too slow for every handshake. */
@@ -20,13 +20,13 @@ final class LocalAddresses {
     private List<InetAddress> ipAddresses;
     private long expiryNanos = System.nanoTime();
 
-    LocalAddresses(InetSocketAddress bindAddress) {
+    public LocalAddresses(InetSocketAddress bindAddress) {
         this.bindAddress = bindAddress;
         ipAddresses = isWildcard() ? List.of() : List.of(bindAddress.getAddress());
     }
 
     /** Lists the addresses without loopback and link-local ones, unless the node is bound to such an address. */
-    synchronized List<InetAddress> listIpAddresses() {
+    public synchronized List<InetAddress> listIpAddresses() {
         if (isWildcard() && System.nanoTime() - expiryNanos >= 0) {
             expiryNanos = System.nanoTime() + CACHE_NANOS;
             try {
@@ -41,7 +41,7 @@ final class LocalAddresses {
         return ipAddresses;
     }
 
-    boolean isListeningOn(InetSocketAddress target) {
+    public boolean isListeningOn(InetSocketAddress target) {
         return target.getPort() == bindAddress.getPort()
                 && ((isWildcard() && target.getAddress().isLoopbackAddress())
                         || listIpAddresses().contains(target.getAddress()));

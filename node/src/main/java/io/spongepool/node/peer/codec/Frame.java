@@ -1,4 +1,4 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.codec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,23 +15,26 @@ import org.jspecify.annotations.Nullable;
  * @param uncompressedBytes the original length of an LZ4 payload, or 0 if the payload is not compressed
  * @param message the source of an outbound frame's body, kept for {@link #convertToVersion}
  */
-record Frame(
+public record Frame(
         FrameType type,
         ByteBuf body,
         ByteBuf payload,
         int uncompressedBytes,
         @Nullable PeerMessage message) {
     static final int HEADER_BYTES = 10;
-    static final int MAX_BODY_BYTES = 12 << 20;
-    /** Set in the type byte if the payload follows on the {@link PayloadLink}. */
+    public static final int MAX_BODY_BYTES = 12 << 20;
+
+    /** Below this length, a second system call on each side costs more than TLS. */
+    public static final int MIN_DETACHED_BYTES = 32 << 10;
+    /** Set in the type byte if the payload follows on the payload socket. */
     private static final int DETACHED = 0x80;
 
-    Frame(FrameType type, ByteBuf body, ByteBuf payload, int uncompressedBytes) {
+    public Frame(FrameType type, ByteBuf body, ByteBuf payload, int uncompressedBytes) {
         this(type, body, payload, uncompressedBytes, null);
     }
 
     /** The validated fixed-length prefix of a frame. */
-    record Header(FrameType type, int bodyBytes, int payloadBytes, int uncompressedBytes, boolean detached) {
+    public record Header(FrameType type, int bodyBytes, int payloadBytes, int uncompressedBytes, boolean detached) {
         private static final FrameType[] TYPES = FrameType.values();
 
         static Header readFrom(ByteBuf input) {
@@ -44,8 +47,7 @@ record Frame(
                     MessageDecoder.checkRange("Payload length", input.readUnsignedMedium(), maxPayloadBytes),
                     MessageDecoder.checkRange("Uncompressed length", input.readUnsignedMedium(), maxPayloadBytes),
                     (typeByte & DETACHED) != 0);
-            if (header.detached
-                    && (header.payloadBytes < PayloadLink.MIN_PAYLOAD_BYTES || header.uncompressedBytes != 0)) {
+            if (header.detached && (header.payloadBytes < MIN_DETACHED_BYTES || header.uncompressedBytes != 0)) {
                 throw new CorruptedFrameException("Frame type " + typeByte + " cannot have the lengths in " + header);
             }
             return header;
@@ -53,7 +55,7 @@ record Frame(
     }
 
     /** Takes ownership of the payload of {@code message}, and encodes it in the latest protocol version. */
-    static Frame encodeMessage(PeerMessage message) {
+    public static Frame encodeMessage(PeerMessage message) {
         ByteBuf body = Unpooled.buffer(64);
         FrameType type = new MessageEncoder(body, Preamble.MAX_VERSION).writeMessage(message);
         ByteBuf payload = Unpooled.EMPTY_BUFFER;
@@ -70,7 +72,7 @@ record Frame(
      * are queued before the handshake has determined the version.
      */
     @Nullable
-    Frame convertToVersion(int version) {
+    public Frame convertToVersion(int version) {
         if (version == Preamble.MAX_VERSION || message == null) {
             return this;
         }
@@ -82,37 +84,37 @@ record Frame(
         return this;
     }
 
-    static Frame encodeHello(NodeInfo node) {
+    public static Frame encodeHello(NodeInfo node) {
         ByteBuf body = Unpooled.buffer();
         new MessageEncoder(body, Preamble.MIN_VERSION).writeNode(node);
         return new Frame(FrameType.HELLO, body, Unpooled.EMPTY_BUFFER, 0);
     }
 
-    static Frame encodeGoodbye() {
+    public static Frame encodeGoodbye() {
         return new Frame(FrameType.GOODBYE, Unpooled.EMPTY_BUFFER, Unpooled.EMPTY_BUFFER, 0);
     }
 
-    int getLength() {
+    public int getLength() {
         return HEADER_BYTES + body.readableBytes() + payload.readableBytes();
     }
 
     /** Returns whether the payload is long ciphertext, which need not pass through TLS. */
-    boolean canDetachPayload() {
-        return payload.readableBytes() >= PayloadLink.MIN_PAYLOAD_BYTES
+    public boolean canDetachPayload() {
+        return payload.readableBytes() >= MIN_DETACHED_BYTES
                 && (message instanceof PeerMessage.Put put
                         ? put.encrypted()
                         : message instanceof PeerMessage.GetReply reply && reply.encrypted());
     }
 
-    /** Like {@link #writeHeaderAndBody}, for a payload that follows on the {@link PayloadLink}. */
-    void writeDetachedHeaderAndBody(ByteBuf output) {
+    /** Like {@link #writeHeaderAndBody}, for a payload that follows on the payload socket. */
+    public void writeDetachedHeaderAndBody(ByteBuf output) {
         int typeIndex = output.writerIndex();
         writeHeaderAndBody(output);
         output.setByte(typeIndex, output.getByte(typeIndex) | DETACHED);
     }
 
     /** Appends all that precedes the payload to {@code output}. */
-    void writeHeaderAndBody(ByteBuf output) {
+    public void writeHeaderAndBody(ByteBuf output) {
         new MessageEncoder(output, Preamble.MIN_VERSION).writeEnum(type);
         output.writeMedium(body.readableBytes())
                 .writeMedium(payload.readableBytes())
@@ -120,7 +122,7 @@ record Frame(
         output.writeBytes(body, body.readerIndex(), body.readableBytes());
     }
 
-    void release() {
+    public void release() {
         body.release();
         payload.release();
     }

@@ -1,25 +1,25 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.codec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 
 /** The first bytes in each direction: a magic number and the supported versions. No version may change this layout. */
-final class Preamble {
-    static final int BYTES = 8;
+public final class Preamble {
+    public static final int BYTES = 8;
 
-    static final int MIN_VERSION = 1;
-    static final int MAX_VERSION = 3;
+    public static final int MIN_VERSION = 1;
+    public static final int MAX_VERSION = 3;
 
     private static final int MAGIC = 0x53504e50; // "SPNP"
 
     private Preamble() {}
 
-    static void writeTo(ByteBuf output) {
+    public static void writeTo(ByteBuf output) {
         output.writeInt(MAGIC).writeShort(MIN_VERSION).writeShort(MAX_VERSION);
     }
 
     /** Reads the peer's preamble and returns the highest version that both sides support. */
-    static int negotiateVersion(ByteBuf input) {
+    public static int negotiateVersion(ByteBuf input) {
         int magic = input.readInt();
         if (magic != MAGIC) {
             throw new CorruptedFrameException(String.format(

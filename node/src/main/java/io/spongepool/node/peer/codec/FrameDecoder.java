@@ -1,4 +1,4 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.codec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -8,9 +8,9 @@ import io.spongepool.core.message.PeerMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the inbound byte stream of one connection. Malformed input throws {@link CorruptedFrameException}. */
-final class FrameDecoder {
+public final class FrameDecoder {
     /** Receives one hello, any number of messages, and at most one goodbye, in that order. */
-    interface Listener {
+    public interface Listener {
         void onHello(NodeInfo peer, int version);
 
         /** Takes ownership of {@code message}. */
@@ -42,14 +42,14 @@ final class FrameDecoder {
     private Frame.@Nullable Header header;
     private @Nullable ByteBuf body;
 
-    FrameDecoder(ByteBufAllocator allocator, Listener listener) {
+    public FrameDecoder(ByteBufAllocator allocator, Listener listener) {
         this.allocator = allocator;
         this.collector = new ByteCollector(allocator);
         this.listener = listener;
     }
 
     /** Consumes all of the borrowed {@code input}. */
-    void decodeBytes(ByteBuf input) {
+    public void decodeBytes(ByteBuf input) {
         for (ByteBuf section = collectSection(input); section != null; section = collectSection(input)) {
             if (header == null) {
                 decodePrefix(section);
@@ -95,7 +95,7 @@ final class FrameDecoder {
     }
 
     /** Takes ownership of {@code received}. */
-    void dispatchFrame(Frame received) {
+    public void dispatchFrame(Frame received) {
         Frame frame = received.uncompressedBytes() == 0 ? received : Lz4Codec.decompressFrame(received, allocator);
         try {
             switch (frame.type()) {
@@ -116,11 +116,11 @@ final class FrameDecoder {
     }
 
     /** Returns the declared length of the partially received frame, or 0 if no header is pending. */
-    int getPartialFrameBytes() {
+    public int getPartialFrameBytes() {
         return header == null ? 0 : header.bodyBytes() + (header.detached() ? 0 : header.payloadBytes());
     }
 
-    void release() {
+    public void release() {
         collector.release();
         if (body != null) {
             body.release();

@@ -1,4 +1,4 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.addressing;
 
 import io.spongepool.core.status.Problem;
 import java.util.Optional;
@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Verifies that other nodes can connect to this one, by asking a connected peer to dial it. Thread-safe. */
-final class ReachabilityCheck {
+public final class ReachabilityCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ReachabilityCheck.class);
     private static final int INTERVAL_SECONDS = 60;
     private static final int RETRY_SECONDS = 4;
@@ -16,16 +16,16 @@ final class ReachabilityCheck {
     private @Nullable Problem problem;
 
     /** Called once a second. Returns whether to send a dial request. */
-    synchronized boolean countDown() {
+    public synchronized boolean countDown() {
         return --remainingSeconds <= 0;
     }
 
-    synchronized void recordRequest() {
+    public synchronized void recordRequest() {
         remainingSeconds = RETRY_SECONDS;
     }
 
     /** Any inbound connection of another node is proof too, so a busy node sends no requests. */
-    synchronized void recordSuccess() {
+    public synchronized void recordSuccess() {
         if (problem != null) {
             LOG.info("Other nodes can connect to this node again");
         }
@@ -33,7 +33,7 @@ final class ReachabilityCheck {
         remainingSeconds = INTERVAL_SECONDS;
     }
 
-    synchronized void recordFailure(String peerAddress, String error) {
+    public synchronized void recordFailure(String peerAddress, String error) {
         boolean first = problem == null;
         problem = Problem.createWarning(
                 "Unreachable",
@@ -44,7 +44,7 @@ final class ReachabilityCheck {
         }
     }
 
-    synchronized Optional<Problem> findProblem() {
+    public synchronized Optional<Problem> findProblem() {
         return Optional.ofNullable(problem);
     }
 }

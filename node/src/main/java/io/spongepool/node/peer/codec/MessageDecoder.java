@@ -1,4 +1,4 @@
-package io.spongepool.node.peer;
+package io.spongepool.node.peer.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
