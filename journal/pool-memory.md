@@ -137,3 +137,6 @@ Simulator seed 51647 had 30 chunks in the page cache of a lender whose limit was
 eviction. In fact 24 of them had been freed: their holes are punched once a second, but their memory was lent again at once. So a
 lender could exceed its limit by a second of its link. Punching sooner was rejected, because a hole can make the kernel write
 pages that an unlink would discard. Admission now counts freed pool memory until the file system has released it.
+
+Seeds 111972 and 117833 then showed freed chunks that stayed cached for as long as their disk had failed. Their pages are now
+dropped without a hole.

@@ -396,9 +396,7 @@ public final class SegmentStore implements DiskStore {
         context.dispatchAllDevices();
         if (nowNanos - lastPassNanos >= PASS_NANOS) {
             lastPassNanos = nowNanos;
-            context.volumes.stream()
-                    .filter(volume -> volume.getState() != Volume.State.FAILED)
-                    .forEach(volume -> volume.releaser.releaseSpace(true));
+            context.volumes.forEach(volume -> volume.releaser.runPass());
             context.dropper.repeatDrops();
             activatePooledRanges();
         }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Returns the freed ranges of one directory to the file system, beside the device's transfers. */
@@ -73,6 +74,39 @@ final class SpaceReleaser {
         startCalls();
     }
 
+    void runPass() {
+        boolean failed = volume.getState() == Volume.State.FAILED;
+        if (failed || failing) {
+            segmentsWithFreedRanges.forEach(this::dropFreedPages);
+        }
+        if (!failed) {
+            releaseSpace(true);
+        }
+    }
+
+    /** Returns the memory of freed slots while the disk cannot return their space. */
+    private void dropFreedPages(Segment segment) {
+        int poolBytes = segment.freedPoolBytes;
+        if (poolBytes == 0) {
+            return;
+        }
+        segment.freedPoolBytes = 0;
+        List<Range> ranges = segment.freedRanges.takeRanges();
+        ranges.forEach(segment.freedRanges::add);
+        volume.drops.<Map<Range, Integer>>runCall(
+                callback -> volume.files.drop(segment.id, ranges, callback),
+                Callback.of(
+                        residentBytesByRange -> {
+                            // The first attempt only starts the write-back of dirty pages.
+                            int residentBytes = Math.min(
+                                    poolBytes,
+                                    residentBytesByRange.values().stream().reduce(0, Integer::sum));
+                            segment.freedPoolBytes += residentBytes;
+                            context.freedPoolBytes -= poolBytes - residentBytes;
+                        },
+                        failure -> context.freedPoolBytes -= poolBytes));
+    }
+
     private void startCalls() {
         Iterator<Segment> segments = dueSegments.iterator();
         while (segments.hasNext() && runningSegments.size() < MAX_CALL_COUNT) {
@@ -93,11 +127,11 @@ final class SpaceReleaser {
         }
         List<Range> ranges = segment.freedRanges.takeRanges();
         int poolBytes = segment.freedPoolBytes;
+        segment.freedPoolBytes = 0;
         runningSegments.add(segment);
         Callback<Boolean> callback = Callback.of(
                 unused -> {
                     failing = false;
-                    segment.freedPoolBytes -= poolBytes;
                     context.freedPoolBytes -= poolBytes;
                     segment.addOccupiedBytes(empty ? -segment.occupiedBytes : -bytes);
                     if (empty && segment.volume.equals(volume)) {
@@ -114,6 +148,7 @@ final class SpaceReleaser {
                                 "Cannot return freed space in " + volume.files.getName() + ": " + failure.message());
                     }
                     failing = true;
+                    segment.freedPoolBytes += poolBytes;
                     ranges.forEach(segment.freedRanges::add);
                     segment.volume.releaser.addSegment(segment);
                     finishCall(segment);

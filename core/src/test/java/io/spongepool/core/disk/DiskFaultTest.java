@@ -205,6 +205,22 @@ class DiskFaultTest extends StoreTestBase {
         assertThat(store.getAvailableBytes()).isEqualTo(700 * MIB);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"punch", "punch takeSample attach"})
+    void dropsFreedSlotsThatCannotBecomeHoles(String methodNames) {
+        startStore(disk);
+        List<Long> addresses = writeSlots(4, MIB, 1);
+        for (String methodName : methodNames.split(" ", -1)) {
+            disk.failures.put(methodName, Failure.Kind.UNAVAILABLE);
+        }
+
+        freeSlots(addresses.subList(0, 3));
+        clock.runForMillis(3000);
+
+        assertThat(disk.getCachedBytes()).isEqualTo(MIB);
+        assertThat(store.getFreedPoolBytes()).isZero();
+    }
+
     @Test
     void keepsSlotUntilItsReadEnds() {
         startStore(disk);

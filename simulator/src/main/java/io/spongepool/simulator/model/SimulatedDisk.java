@@ -235,6 +235,8 @@ public final class SimulatedDisk implements SegmentFiles {
         SimulatedFile file = files.getOrDefault(segmentId, new SimulatedFile());
         Map<Range, Integer> residentBytes = new LinkedHashMap<>();
         for (Range range : ranges) {
+            // As POSIX_FADV_DONTNEED does.
+            pageCache.writeBack(file, range);
             pageCache.dropCleanPages(file, range);
             residentBytes.put(range, file.cached.countBytes(range));
         }
