@@ -51,3 +51,8 @@ Latency cannot tell another job from the node's own queue, and says nothing whil
 must decide whether to start writing. The device's counters less the node's bytes work in both cases. Busy time alone
 misses throttled devices, where requests wait before they are counted; bytes alone miss a job that seeks. The detector
 takes the larger share.
+
+## Space lost after a failed write
+
+In simulator seed 129212 an owner refused an append with room for two chunks on its disk. Writes that were queued behind a failed one
+had never counted as occupied, but were subtracted when their holes were punched. The free space stayed too low by that much.

@@ -295,7 +295,11 @@ final class SlotWriter {
         if (failure.kind() != Failure.Kind.TIMEOUT) {
             segment.volume.releaser.freeRange(segment, range);
         }
-        queuedAttempts.forEach(attempt -> segment.volume.releaser.freeRange(segment, attempt.slot()));
+        for (Attempt attempt : queuedAttempts) {
+            // The release subtracts the range from the occupied bytes, although it was never written.
+            segment.addOccupiedBytes(attempt.slot().length());
+            segment.volume.releaser.freeRange(segment, attempt.slot());
+        }
         for (List<Attempt> attempts : List.of(batch, queuedAttempts)) {
             for (Attempt attempt : attempts) {
                 segment.volume.writeBack.addUnwrittenBytes(-attempt.slot().length());

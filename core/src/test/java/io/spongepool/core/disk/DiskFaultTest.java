@@ -222,6 +222,20 @@ class DiskFaultTest extends StoreTestBase {
     }
 
     @Test
+    void losesNoSpaceToWritesThatWereQueuedBehindFailedOne() {
+        disk.sizeBytes = 100 * MIB;
+        startStore(disk);
+        writeSlots(8, MIB, 1);
+        disk.failures.put("write", Failure.Kind.NO_SPACE);
+        assertThat(writeSlots(4, MIB, 1)).isEmpty();
+
+        disk.failures.clear();
+        clock.runForMillis(5000);
+
+        assertThat(store.getAvailableBytes()).isEqualTo(92 * MIB);
+    }
+
+    @Test
     void keepsSlotUntilItsReadEnds() {
         startStore(disk);
         List<Long> addresses = writeSlots(1, MIB, 1);

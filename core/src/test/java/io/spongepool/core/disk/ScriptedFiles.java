@@ -264,7 +264,9 @@ public final class ScriptedFiles implements SegmentFiles {
     public void punch(long segmentId, List<Range> ranges, Callback<Boolean> callback) {
         runCall("punch", callback, () -> {
             ranges.forEach(getRanges(cachedRanges, segmentId)::remove);
-            ranges.forEach(getRanges(holes, segmentId)::add);
+            ranges.stream()
+                    .filter(range -> range.offset() < segmentLengths.getOrDefault(segmentId, 0))
+                    .forEach(getRanges(holes, segmentId)::add);
             return true;
         });
     }
