@@ -90,10 +90,15 @@ class UnixUserTest {
                     assertThat(node.getMemoryDirectory().resolve("transfer")).isEmptyDirectory());
             for (Path root : List.of(node.getMemoryDirectory(), node.getDiskDirectory(), directory.resolve("tls"))) {
                 try (Stream<Path> paths = Files.walk(root)) {
-                    assertThat(paths.toList())
-                            .hasSizeGreaterThan(1)
-                            .allSatisfy(path -> assertThat(runCommand(SECOND_USER_ID, "head", "-c1", path))
-                                    .contains("Permission denied"));
+                    assertThat(paths.toList()).hasSizeGreaterThan(1).allSatisfy(path -> {
+                        String output = runCommand(SECOND_USER_ID, "head", "-c1", path);
+                        // The node renames its temporary files at any time.
+                        assertThat(output)
+                                .containsPattern(
+                                        path.toString().endsWith(".new")
+                                                ? "Permission denied|No such file"
+                                                : "Permission denied");
+                    });
                 }
             }
             assertThat(TaskProcess.finishTask(startTask(SECOND_USER_ID, node, "hold")))
