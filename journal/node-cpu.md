@@ -56,3 +56,56 @@ took 35.3 s against 38.1 s, one run each. Wrong guesses: the cipher, the attempt
 **Open:** 10 to 20% more CPU time than cb174c9 remains. A quarter to a third more bytes go to remote memory, and the peer
 threads take 9.7 core-seconds against 6.7. Some runs sent 0.9 to 1.15 bytes for each byte instead of 0.5. A likely cause, not
 tested: owners that are short of CPU underestimate their disks, and then make clean copies.
+
+## The compiler costs more than the copies
+
+The plan was to remove copies and thread hops until the path resembled the prototype. **The profile did not support it.**
+
+**Method.** One owner, ten holders and one long-lived task on a quiet 8-core VM. A round writes 1,000 MiB of random bytes in 16
+files, merges, verifies and deletes them. Figures are core-seconds per GiB in all processes. The prototype took 2.4 to 2.7 there
+with reused files, and 2.4 to 3.6 with new ones. The VM's speed drifts by a tenth, and at times by half.
+
+| Of 6.9 in rounds 22 to 29 of e8b69d9 | |
+|---|---|
+| Loopback TCP, both sides | 1.3 |
+| The holders' compilers | 0.7 |
+| The task | 0.6 |
+| The holders' page cache: writes; reads | 0.36; 0.10 |
+| AES-GCM | 0.26 |
+| Copies: to staging; to the task; for the XOR; to the cipher | 0.24; 0.14; 0.10; 0.06 |
+| Wake-ups, timers and flat Java code | About 3 |
+
+A task that writes into staging and a cipher that writes into the task's memory could thus save 0.4 at most. Neither was built.
+The first would also let a task change or truncate bytes while the node encrypts them.
+
+| Variant, one run each | Round 1 | Rounds 2 to 9 | 10 to 17 | Outcome |
+|---|---|---|---|---|
+| e8b69d9, two runs | 18.8, 17.2 | 8.1, 7.9 | 6.9, 6.9 | |
+| Huge pages for the heap and the code | 17.3 | 8.1 | 6.9 | No gain |
+| **C1 only** | 13.4 | 7.0 | 5.9 | Kept. The owner's payload threads rose from 0.69 to 0.93 |
+| C1 and huge pages | 13.3 | 7.0 | 6.0 | No gain |
+| C1 and one network thread | 13.8 | 6.8 | 5.9 | No gain, and a third slower |
+| **C1 and XOR in place, unrolled by hand** | 13.4 | 7.1 | 5.9 | Kept: those threads take 0.76. The total is within the noise |
+| **The same, and cached reads without a disk thread**, two runs | 12.4, 10.8 | 6.6, 5.9 | 5.6, 4.9 | Kept |
+| That, and `TCP_NOTSENT_LOWAT` of 2 MiB on the payload socket | 12.8 | 6.7 | 5.7 | No gain |
+| That, and one thread for page cache writes | 12.8 | 6.6 | 5.7 | No gain |
+
+C1 was rejected twice before, for its slow XOR. That was one loop. A holder sees a small part of each spill, so with C2 it runs
+profiling code and compiles for minutes. By itself, C1 took reduced `peak-text` from 18.2 to 13.7 s and from 28.5 to 20.7
+core-seconds per GiB.
+
+**It gains nothing once C2 has finished, and the goal of 4 is still missed.** Rounds 18 to 87 took 5.3 in both versions. Rounds 88 to
+102 took 4.75 before and 7.9 after, when the VM had slowed: the task's share was 0.47 and 0.74. Relative to that share, the new
+version is then 5% dearer. C1 allocates each capturing lambda through a native call, a fifth of the core executor's time in a wide
+merge.
+
+`CachedPageReader` runs on the core executor, so it must never wait for a disk. `RWF_NOWAIT` alone can still submit a read, so
+`cachestat` comes first, and the access time is off. Only an eviction between the two calls, on a disk whose queue is full, can
+block. Kernels before 6.5 keep the disk threads. Writes keep theirs, because the kernel throttles them.
+
+All changes together, with 9 owners and 6 lenders; seconds of the slowest tasks and, in brackets, core-seconds per GiB:
+
+| | e8b69d9 | After |
+|---|---|---|
+| `peak-text`, alternately | 19.2 (30.2), 17.6 (27.6) | 13.9 (21.1), 12.8 (18.7) |
+| `fast-disk`, once; local files took 5.2 s | 7.3 (27.2) | 6.1 (20.5) |

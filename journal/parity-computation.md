@@ -18,3 +18,6 @@ out of a budget of 1.5, but needs separate paths for unequal lengths, other widt
 
 The finished `ParityProcessor` (`StorageBenchmark parity`) does 7,900 MiB/s a thread once compiled, 3,200 over its first
 4 GiB, and 22,000 to 24,000 for a checksum alone. A mirror shares its input and copies nothing.
+
+Nodes now run without C2, so the XOR is an unrolled loop over native addresses, in place. See
+[node-cpu.md](node-cpu.md#the-compiler-costs-more-than-the-copies).

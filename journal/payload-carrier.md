@@ -29,8 +29,16 @@ connection, authenticated by a token, was rejected: whoever takes over the TCP s
 What an attacker on the path gains over TLS: a change that preserves the CRC32C is found at the read and not at the put, and
 fails that read. The same attacker can already make reads fail by dropping packets for a lease.
 
-**Not built: `sendfile`.** `pread` is 3% of a holder's profile and the copy into the socket 3% more, about 0.3 core-seconds
-together. It would read the page cache on the event loop, where an evicted page or a hung disk would stop every connection.
+**`sendfile` was built and removed** (0856579). It ran without any protection against evicted pages, which bounds its gain. Three
+alternating runs, with the task's share, which shows the VM's speed, in brackets:
+
+| Holder | Rounds 1 to 7 | Rounds 8 to 14 |
+|---|---|---|
+| **Copies from the page cache** | 8.9, 8.7, 8.5 (0.80, 0.74, 0.79) | 6.0, 6.2, 6.4 (0.57, 0.60, 0.63) |
+| `sendfile` | 8.5, 7.8, 8.3 (0.79, 0.67, 0.75) | 6.1, 5.4, 6.2 (0.57, 0.48, 0.55) |
+
+Relative to that share it gains nothing. Over loopback the copy probably only moves its cache misses to the receiver; a real
+network card was not measured. It also reads on the event loop, where an evicted page or a hung disk would stop every connection.
 
 ## Where the rest goes
 
@@ -62,5 +70,5 @@ together are 2%. JVM options, with ciphertext in TLS, two runs each:
 | C2 only for CRC32C and XOR | 25.3, 25.4 | 10.0 to 10.4 | 4.0 to 4.1 |
 | Compile thresholds at a tenth | 36.8, 36.3 | 8.2 to 9.6 | 3.3 to 3.5 |
 
-C1 alone saves a quarter of the first GiB and costs an owner a fifth for ever, so it stays off. For short-lived nodes, add
-`-XX:TieredStopAtLevel=1` to `SPONGEPOOL_JAVA_OPTS`.
+C1 alone saved a quarter of the first GiB and cost an owner a fifth, so it stayed off until the XOR no longer needed C2. See
+[node-cpu.md](node-cpu.md#the-compiler-costs-more-than-the-copies).

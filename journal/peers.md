@@ -80,3 +80,15 @@ warm-up on an idle 32-core VM, three alternating runs:
 Together, against the parent 4e8a718 with a 10 s warm-up: one task 9.25, 6.88, 6.63 s to 4.68, 4.84, 4.71 s. Sixteen tasks
 did not gain (4.58, 3.33, 3.37 s to 3.61, 3.24, 3.38 s), since they use all cores: 14 core-seconds per GiB, of which about 4
 are the first touch of lent memory. Their memory growth includes 16 owners' staging areas and the growth of 28 JVMs.
+
+## After the encoding
+
+Valkey 9.1.0 and 4 GiB on an 8-core VM, one run each. Cells have seconds and, in brackets, core-seconds per GiB.
+
+| Spongepool's version | 1 task: Valkey | Spongepool | 16 tasks: Valkey | Spongepool |
+|---|---|---|---|---|
+| e8b69d9 | 8.17 (14.2) | 6.62 (13.7) | 9.02 (18.1) | 10.12 (23.9) |
+| 3eb7d6c; see [node-cpu.md](node-cpu.md) | 7.13 (12.6) | 5.14 (10.6) | 8.16 (16.4) | 8.03 (18.3) |
+
+That is 1.39x and 1.02x, at 0.85 and 1.12 of Valkey's CPU time, so **the goals for time and CPU are missed**. The memory growth
+is 0.58 of Valkey's in both variants. Sixteen tasks keep all cores busy, and each is a new JVM that spills only 256 MiB.

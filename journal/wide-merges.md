@@ -61,3 +61,45 @@ first pass over the runs: a call of 4,099 bytes needs two blocks, and the client
 **The goal of twice the time of 100 runs is missed on real nodes.** The last row reads in 2.8 s, and 50 runs in 0.6 to 0.8 s.
 The profile is flat, at about 20 us of the owner for each read or get on this loaded machine. What would help is fewer
 messages, which takes more buffer for each run.
+
+## Round trips, not messages
+
+After the short circuit, 10,000 runs took 12.5 s. The guess was again the cost of each message. Timing each pass over the runs
+showed **serial round trips** instead: the first pass took most of the time, since the client no longer read unread files ahead.
+
+One owner and ten holders on a quiet 8-core VM; seconds to read 10,000 runs that are started and read in a fixed order, in two
+consecutive rounds of one run. Each row adds to the one before.
+
+| Change | Seconds | Context switches, thousands |
+|---|---|---|
+| e8b69d9 | 14.4, 16.4 | 512, 525 |
+| `HeadPrefetcher` requests the next runs' first bytes | 6.4, 6.3 | 254, 241 |
+| A peer event loop is woken after the queued core tasks | 5.7, 6.2 | 228, 226 |
+| C1 only; the host withheld 5 and 11 core-seconds | 8.0, 10.5 | 233, 238 |
+| Cached reads without a disk thread | 7.1, 6.9 | 228, 233 |
+| Read-ahead leaves a page for every run that has yet to start | 4.6, 4.2 | 134, 138 |
+| Not kept: an initial heap of 256 MiB, which an idle node would keep | 3.9, 3.1 | 136, 147 |
+
+Before the reserve, the first runs' read-ahead and the last runs' current pages together exceeded the limit, so the second and
+third pass had 15,000 misses.
+
+**None of that helped `wide-merge`, which still took 13.4 s.** It opens all runs first, and its heap reads them in another order in
+each pass. The current pages of 10,000 runs take 39 of the 48 MiB that reads could use, and a run without a second page waits
+for the node. For a random order that is about 4,300 misses in each pass, and 1,300 with 60 MiB. Merges of over 6,144 streams now
+get up to 15/16 of the client's memory, and the next run took 7.7 s. With C2 that version took 8.8 s, and with a larger young
+generation and earlier promotion 8.0 s.
+
+**The 7.7 s did not repeat.** Two alternating runs each, in seconds, show no gain at 10,000 runs outside the VM's drift:
+
+| Runs | e8b69d9 | 3eb7d6c |
+|---|---|---|
+| 100 | 3.3, 2.4 | 2.3, 2.2 |
+| 2,000 | 6.4, 4.3 | 4.0, 3.8 |
+| 10,000 | 12.7, 9.5 | 10.2, 10.1 |
+
+**Twice the time of 100 runs is still missed.** What remains is about 1.7 s to write the small files, 1.2 s of the owner's
+collector, the misses, which were not counted in that order, and the core executor's work for 250,000 reads.
+
+Without lenders, 5,000 runs were timed once on a disk eight times as fast (1 ms, 1,200 MiB/s). Local files took 51.3 s with 40,300
+seeks, and Spongepool 43.3 s with 39,300. At the real rate that would be about 350 s for both, which does not explain the earlier
+run of over 850 s. That size was not run again.
