@@ -59,9 +59,61 @@ the link is over twice as fast as the disk.
 
 Most of the remaining CPU time came from a warm-up that the short circuit kept from the nodes; see node-cpu.md.
 
+## Tasks that are slower than on local files
+
+Of 14 `shapes` seeds at e8b69d9 (31000 to 31011, 9205 and 9206), 8 had a task over 10% slower. Figures are seconds of the slowest
+tasks and, in brackets, of the mean task, from one run on an 8-core VM. The criterion is within the noise: local files against a
+second run of local files failed it in two of three seeds, with a worst task at 0.19x in 9205.
+
+Wrong guess: that remote memory behind a slow link was the cause. With all stripes switched off, 31009 took 80.4 s and not 60.3.
+The three worst seeds all have another job on the owner's disk, and a trace of each write-back found the first two causes.
+
+| Cause | Change | Seed | Before | After | Local files |
+|---|---|---|---|---|---|
+| Exclusive write-backs run serially, but up to 64 were queued. Each stayed 256 KiB long and waited 10 ms for the other job. The simulator runs them concurrently, and saw nothing | Extents grow while a call is pending. Measured for all extents; committed for those under half a turn | 9206 | 23.3 (18.3) | 19.1 (15.4) | 12.6 (9.9) |
+| | | 31009 | 60.3 (32.8) | 51.5 (25.1) | 43.7 (21.6) |
+| | | 31002 | 12.5 (8.8) | 11.5 (8.4) | 7.5 (4.1) |
+| Each new grant counted as unwritten, which left the node 2 MB of its 12 | A session with chunks on the local disks gets no larger grant. Measured with all other changes | 9206 | 19.1 (15.4) | 17.4 (13.8) | 12.6 (9.9) |
+| Large tasks had filled the pool, so small ones read from disk what a local file has cached | A session of up to half the pool displaces the oldest chunks | Simulated 31005, worst task | 0.27x | 1.34x | |
+| | The same, in a build that also had experimental direct writes | 31010 | 6.3 (4.0) | 3.9 (2.1) | 20.8 (7.7) |
+
+At 6ec041e, 9206 took 17.5 s, 31002 10.8, 31009 51.3, and 31010 2.9 with no slower task. The 30 new seeds 42000 to 42029 ran once,
+two at a time on one VM. The geometric mean of their speedups is 2.3, but 15 have a task that is over 10% slower: 53 of 247 tasks.
+Three are slower overall. What remains:
+
+- **A fast disk with another job** (42028 at 0.43x; 9206; 31002). The node still gets less of it than the kernel's flusher does.
+- **Own files on four disks** (42005 at 0.46x) are written at half the rate, probably because one segment fills one disk's dirty limit.
+- **Spills of 16 to 75 MiB** that pass through the node, where local files stay cached. Most lose under a second, and some 3 s.
+
+What failed:
+
+| Attempt | Result |
+|---|---|
+| Where the disks are as fast as the link, grant without regard to memory, so that the task has only its own files. Not committed | 31002 gained (9.3 s), but 31001 went from 7.8 to 11.3 s, 31008 from 1.7 to 3.5 and 31011 from 12.1 to 18.5. Merges read up to twice the bytes of local files, probably because runs share segments and the kernel's read-ahead |
+| Price the merge by the measured rate of stripes | 41 simulated shapes: 2% slower, and as many slower tasks |
+| Let sessions of up to the whole pool displace chunks | 2% slower than with half |
+
+## The slower path of a merge
+
+The discount of a slow link now applies to slow local disks too. The largest task of the simulated `herd` read for 8.7 s where
+the link needs 6.4, because its disk's share left no slack. With the discount, `herd` went from 8.8 to 8.3 s and the reduced
+`peak` from 30.3 to 29.4 s, over two seeds. A fixed factor of 2 gained less and made more shapes slower. The cost is capped at a
+local file's, or a task would wait for holders that are slower than its disk. On 32 cores `herd` stayed at 10.0 s.
+
+## Constants
+
+The count is of `private static final` numbers in `owner/placement`, `owner/peer`, `Admission`, `WriterRanking` and `Priority`:
+36 at cb174c9, 39 at e8b69d9 and 33 now. That is not half. Rules were switched off in the simulator, mostly in groups.
+
+| Rule | Without it | Decision |
+|---|---|---|
+| Two probe intervals; a start-up period of its own; the pool's reserve for small files; separate disk costs for data and parity; the upper limit of a window; ties broken by window and weight | Within 4% in five scenarios | Removed |
+| Best of two | `skew` with 500 nodes: 9.3 s against 9.1 | Kept |
+| Ties broken by fill | One large spill's busiest lender has 4.33 times the mean, above the 4.15 of `LenderBalanceTest` | Kept |
+| Rebalancing, rotation and the limits on replacements | The same times. They bound handshakes and one spill's share of a lender, which cost no simulated time | Kept |
+
 ## Not done
 
-- The constants are not halved. Choosing paths and holders has 6 where it had 5, and the order adds 2. The working set's 11
-  and those of timeouts are unchanged.
 - No placement keeps consecutive stripes on the same holders.
-- Nothing moves a waiting task's chunks from its disk to memory that has become free.
+- Nothing moves a waiting task's chunks from its disk to memory that has become free. The simulated `peak` reads only 1% of
+  its bytes from disk, so there it could gain no more.

@@ -91,3 +91,50 @@ Of 34 s, 26 are the disks writing 1.08 bytes for each spilled byte, and 7 the la
 
 Without hints and with half the memory, the speedup is 1.8 where the model allows 3. Waiting tasks' copies then take the
 memory, read-ahead pushes out pool pages, and merges wait for holders' disks with 1 MiB of prefetch for each run.
+
+## Further attempts at the tail
+
+The simulator ran one seed with 50 workers and two with 15. The VM ran the reduced `peak` once for each row. The last two columns
+include the changes in placement-model.md. None of these few-line variants was committed.
+
+| Variant | Simulated `peak`, 50 workers | 4 TB, 15 workers | 8-core VM |
+|---|---|---|---|
+| Smallest first | 31.3 (20.3) | 47.6 (30.9) | 33.0 (22.4); a later build 34.8 (25.1) |
+| Largest first | 29.1 (24.1) | | |
+| Smallest octave first, and in it the largest task | 29.6 (21.7) | | |
+| The same with half octaves | 29.5 (21.0) | 47.3 (31.8) | 33.1 (24.4) |
+| A holder writes all sessions to one stream, with 43% fewer seeks | 30.3 (20.1) | 49.3 (32.3) against 47.0 (30.2) | 32.7 (22.8) |
+| Only parity shares a stream | 31.3 (20.2) | | |
+| Twice as many writers admitted | 31.3 (19.9) | 49.7 (32.8) | 35.0 (25.1) |
+| Stripes of 16 | 31.3 (19.9) | | |
+| Fewer clean copies, so that the own disk helps the last read | 34.3 (22.2) | | |
+
+Half octaves reach 3.5x in the simulator, but largely because 800 MB is at the top of one. They gained nothing on the VM, and the
+worst simulated task fell from 3.1x to 2.6x. Delaying writes until the delete was not built: the kernel writes a page after 3 s
+at this scale, and the shortest task lives for 5 s.
+
+On 32 cores, 6ec041e took 35.6 (24.0) and 34.9 (22.6) s for `peak`. One run each gave 34.3 (22.1) for `peak-12tb`, 10.0 (2.6) for
+`herd`, 6.8 (1.7) for `fast-disk` and 9.7 for `single-small`, which takes 19.5 s on 8 cores. Local files were not timed again.
+In `peak` each disk is busy for 28 s, and the last read takes the other 7. More memory cannot help, since only 6.4 GiB is lent.
+
+## True size, and the distance to the testbed
+
+`true-peak 500 hints` at e8b69d9, with the production scheduler, took 50 minutes and a heap of 20 GB. The slowest tasks took 319 s
+(3.40x) and the mean one 188 s (3.88x); the worst task gained 3.08x. The disks wrote 1.06 bytes for each spilled one and read under 0.01.
+The busiest lender had 1.06 times the mean, and a node had at most 184 peers. Busy disks have run only with 50 workers, at 6ec041e:
+1,019 (799) s, which is 1.93x (1.69x). Even the fastest task took 411 s, so the order hardly works there. The cause is not known.
+
+| Scenario | Simulator | Testbed | Too fast by |
+|---|---|---|---|
+| `peak` | 31.4 (20.1) | 35.3 (23.3) | 11% (14%) |
+| `herd` | 8.3 (1.7) | 10.0 (2.6) | 17% (32%) |
+| `busy-peak`, 15 workers | 53.7 (36.5) | 66.7 (47.4) | 19% (23%) |
+
+In the testbed's `peak`, the disks seek 24,000 times against 15,000, and owners read 1.1 GiB back. Those are 1.4 and 1.3 s of every
+disk, and so two thirds of the difference. The simulator still has no CPU cost and no short circuit.
+
+## Faults at the reduced peak
+
+One run each on the VM: 31.8 s without a fault, 43.0 s after a kill and 44.3 s with a pause, so 1.35 and 1.39 times. The longest
+calls took 1.2, 2.6 and 1.8 s. At this size one lender is a fifteenth of the disks and up to 30% of the idle memory, and the disk
+reads triple. The goal of 1.1 times assumes 50 workers.
