@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <p>This class and the others that a small spill needs use no lambdas and few types, because a new JVM has to load them.
  */
 final class LocalStore {
-    private static final long MIN_SEGMENT_BYTES = 16 << 20;
+    /** The length of a session's first segment in each directory, summed. */
+    private static final long FIRST_SEGMENTS_BYTES = 16 << 20;
+
+    private static final long MIN_SEGMENT_BYTES = 2 << 20;
     private static final long MAX_SEGMENT_BYTES = 1 << 30;
 
     private static final int MIN_ALIGNED_PAGES = 8;
@@ -33,10 +36,11 @@ final class LocalStore {
     private static final long WRITER_IDLE_NANOS = 20_000_000;
     private static final long FAILURE_BACKOFF_NANOS = 1_000_000_000;
 
-    /** How far a request for a grant is ahead of the allocated bytes. */
+    /** How far a request for a grant is ahead of the allocated bytes, for each concurrent writer. */
     private static final long MIN_GRANT_STEP_BYTES = 16 << 20;
 
     private static final long MAX_GRANT_STEP_BYTES = 256 << 20;
+    private static final int MAX_COUNTED_WRITERS = 4;
 
     /** Each page has a checksum of 4 bytes in the heap, so this limits those to 1/16 of it. */
     private static final int MAX_BYTES_PER_HEAP_BYTE = 64;
@@ -57,6 +61,7 @@ final class LocalStore {
     private volatile long maxBytes;
     private volatile long allocatedBytes;
     private volatile long failureNanos = System.nanoTime() - FAILURE_BACKOFF_NANOS;
+    private volatile int writerCount = 1;
     private volatile boolean closed;
     private long bufferBytes;
     private int segmentNumber;
@@ -112,13 +117,12 @@ final class LocalStore {
     }
 
     boolean isGrantRunningOut() {
-        return limitBytes - allocatedBytes < (allocatedBytes < initialBytes ? initialBytes : getGrantStepBytes()) / 2
-                && canGrow();
+        return isLargeSpill() && limitBytes - allocatedBytes < getGrantStepBytes() / 2 && canGrow();
     }
 
     /** Returns the grant to ask for. A task that is not {@code writing} keeps room only for small files. */
     long computeRequestedBytes(boolean writing) {
-        boolean growing = writing && allocatedBytes >= initialBytes / 2 && !isSuspended();
+        boolean growing = writing && isLargeSpill() && !isSuspended();
         long stepBytes = growing ? getGrantStepBytes() : getSmallFileReserveBytes();
         return Math.min(maxBytes, Math.max(initialBytes, allocatedBytes + stepBytes));
     }
@@ -140,7 +144,7 @@ final class LocalStore {
                 : Math.min(MAX_ALIGNED_PAGES, Integer.highestOneBit(maxPageCount));
         boolean mayGrow = growthPageCount > 0;
         LocalSegment segment =
-                findSegment(filePage, alignment, mayGrow, mayGrow && segments.size() < MAX_EXCLUSIVE_SEGMENTS);
+                selectSegment(filePage, alignment, mayGrow, mayGrow && segments.size() < MAX_EXCLUSIVE_SEGMENTS);
         if (segment == null && mayGrow) {
             segment = createSegment();
             // The temporary directory has a lower limit.
@@ -216,8 +220,12 @@ final class LocalStore {
         return closed || System.nanoTime() - failureNanos < FAILURE_BACKOFF_NANOS;
     }
 
+    private boolean isLargeSpill() {
+        return writerCount * allocatedBytes >= initialBytes / 2;
+    }
+
     private long getGrantStepBytes() {
-        return Math.max(MIN_GRANT_STEP_BYTES, Math.min(MAX_GRANT_STEP_BYTES, 2 * allocatedBytes));
+        return writerCount * Math.max(MIN_GRANT_STEP_BYTES, Math.min(MAX_GRANT_STEP_BYTES, 2 * allocatedBytes));
     }
 
     private long getSmallFileReserveBytes() {
@@ -230,14 +238,16 @@ final class LocalStore {
         FREE_BUFFER_BYTES.addAndGet(-bytes);
     }
 
-    /** Returns a segment with free pages, or else one that can grow if {@code mayGrow}. */
-    private @Nullable LocalSegment findSegment(long filePage, int alignment, boolean mayGrow, boolean exclusive) {
+    /** Returns a segment with free pages, or else one that can grow if {@code mayGrow}. Updates {@link #writerCount}. */
+    private @Nullable LocalSegment selectSegment(long filePage, int alignment, boolean mayGrow, boolean exclusive) {
         long threadId = Thread.currentThread().getId();
         long nowNanos = System.nanoTime();
         LocalSegment growable = null;
+        int busyCount = 0;
         for (int index = 0; index < segments.size(); index++) {
             LocalSegment segment = segments.get(index);
             boolean busy = segment.writerThreadId != threadId && nowNanos - segment.allocationNanos < WRITER_IDLE_NANOS;
+            busyCount += busy ? 1 : 0;
             if (segment.failed || (exclusive && busy)) {
                 continue;
             }
@@ -250,17 +260,19 @@ final class LocalStore {
                 growable = segment;
             }
         }
+        writerCount = Math.min(MAX_COUNTED_WRITERS, busyCount + 1);
         return growable;
     }
 
     /** Uses the node's directories in turn. Segments grow with the spill, which keeps their descriptors few. */
     private @Nullable LocalSegment createSegment() {
-        int pageCount =
-                (int) (Math.max(MIN_SEGMENT_BYTES, Math.min(MAX_SEGMENT_BYTES, Long.highestOneBit(allocatedBytes / 6)))
-                        / PAGE_BYTES);
         String name = namePrefix + "-" + segmentNumber++;
         // The node withdraws the directories of failed and full disks.
         List<String> directories = InitialGrant.readFile(socket).directories();
+        // The kernel limits the dirty pages of each disk, so even a small spill is spread over all of them.
+        long minBytes = Math.max(MIN_SEGMENT_BYTES, FIRST_SEGMENTS_BYTES / Math.max(1, directories.size()));
+        long bytes = Math.max(minBytes, Math.min(MAX_SEGMENT_BYTES, allocatedBytes / 6));
+        int pageCount = (int) (Long.highestOneBit(bytes) / PAGE_BYTES);
         for (int count = 0; count < directories.size(); count++) {
             String directory =
                     directories.get(Math.floorMod(namePrefix.hashCode() + segmentNumber + count, directories.size()));

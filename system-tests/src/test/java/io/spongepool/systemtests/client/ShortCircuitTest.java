@@ -89,6 +89,22 @@ class ShortCircuitTest {
     }
 
     @Test
+    void spreadsSmallSpillOverAllDisks() throws IOException {
+        List<Path> disks = List.of(directory.resolve("first"), directory.resolve("second"));
+        startCluster(builder -> builder.diskBytes(1024 * MIB)
+                .setting(0, "memory.size", "256m")
+                .setting(0, "disk.directories", disks.get(0) + "," + disks.get(1)));
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        InitialGrant.readFile(owner.getSocket()).directories().size() == 2);
+        try (SpillSession session = openSession()) {
+            verifyFile(writeFile(session, 1, 12 * MIB), 1, 12 * MIB);
+            assertThat(disks)
+                    .allSatisfy(disk -> assertThat(disk.resolve("tasks")).isNotEmptyDirectory());
+        }
+    }
+
+    @Test
     void continuesInOverflowStreamIfNodeNeverAnswers() throws IOException {
         startCluster(builder -> builder);
         owner.pause();
