@@ -1,12 +1,15 @@
 package io.spongepool.bench.run;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.bench.scenario.TaskSpec;
 import io.spongepool.bench.task.TaskResult;
 import io.spongepool.bench.testbed.Concurrency;
 import io.spongepool.bench.testbed.EmulatedDisk;
 import io.spongepool.bench.testbed.Testbed;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -35,6 +38,7 @@ final class TaskSequence {
             TaskSpec task = testbed.scenario.tasks().get(entry.getKey());
             NodeSpec node = testbed.scenario.nodes().get(task.nodeIndex());
             String group = TaskSpec.getGroup(task.name());
+            touchFreeMemory(task.sizeBytes());
             int resultCount = recorder.tasks.size();
             double initialCpuSeconds = usage.sampleCpuSeconds();
             long initialFetchedBytes = countFetchedBytes(node);
@@ -45,6 +49,20 @@ final class TaskSequence {
                 System.err.printf("  %s: %.3f s%n", result.name(), result.spillSeconds());
             }
         }
+    }
+
+    /** A hypervisor may take back free pages within seconds, and the first task to touch them again is several times slower. */
+    private static void touchFreeMemory(long spillBytes) throws IOException {
+        long freeBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getFreeMemorySize();
+        long mebibytes = (Math.min(freeBytes / 2, spillBytes + spillBytes / 4) + TaskProcess.INITIAL_BYTES) >> 20;
+        // A JVM touches its heap on all cores, in huge pages.
+        Commands.runCommand(
+                Commands.getJdkTool("java"),
+                "-Xms" + mebibytes + "m",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages",
+                "-version");
     }
 
     /** Returns the bytes that the worker has read from its disks and received from other workers. */
