@@ -2,9 +2,7 @@ package io.spongepool.tez;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.spongepool.agent.JobBarrier;
-import io.spongepool.client.AdminClient;
 import io.spongepool.hadoop.Fixtures;
 import io.spongepool.hadoop.HadoopProcess;
 import java.io.IOException;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -128,15 +127,15 @@ class TezTest extends AbstractYarnTest {
         HadoopProcess client = startSession(
                 "output", options, List.of("job " + IgnoredFailureJob.class.getName() + " " + input + " OUTPUT 1"));
         client.waitUntil(() -> JobBarrier.isReached(directory) && getOwner().getMetric("SESSIONS") == 1);
-        try (AdminClient admin = AdminClient.open(getOwner().getSocket())) {
-            admin.endSession(new ObjectMapper()
-                    .readTree(admin.getStatus())
-                    .get("sessions")
-                    .get(0)
-                    .get("id")
-                    .asText());
-        }
+        // The node is paused, so that the client learns of the session's end only during the fetcher's write.
+        getOwner().pause();
         JobBarrier.releaseTasks(directory);
+        client.waitUntil(() -> yarn.findLogLines("sent hash").stream()
+                .anyMatch(line -> line.contains("_00_00000" + (FILE_COUNT - 1))));
+        getOwner().kill();
+        FileUtil.fullyDeleteContents(getOwner().getDiskDirectory().toFile());
+        FileUtil.fullyDeleteContents(getOwner().getMemoryDirectory().toFile());
+        getOwner().start();
 
         JobResult result = waitForWordCount(client);
         assertThat(yarn.findLogLines("Spongepool could not write spill file")).isNotEmpty();
