@@ -114,12 +114,7 @@ public abstract class AbstractAgentTest {
 
     @Test
     protected void writesLocalBytesItselfAndTheRestThroughTheNode() throws IOException {
-        try (LocalCluster localCluster = LocalCluster.builder(
-                                createJobDirectory().resolve("cluster"))
-                        .nodeCount(1)
-                        .memoryBytes(16L << 20)
-                        .enableShortCircuit()
-                        .start();
+        try (LocalCluster localCluster = startShortCircuitCluster();
                 JobProcess job = startBarrierJob(getAgentOptions(localCluster.getNode(0)))) {
             job.waitForBarrier();
             assertThat(job.findFiles(getLocalSpillPrefix())).isEmpty();
@@ -130,6 +125,22 @@ public abstract class AbstractAgentTest {
             assertThat(node.getMetric("SHORT_CIRCUIT_BYTES_TOTAL"))
                     .isGreaterThan(8L << 20)
                     .isLessThan(node.getMetric("APPENDED_BYTES_TOTAL"));
+        }
+    }
+
+    @Test
+    protected void continuesOnLocalDiskBeyondTheGrantOfHungNode() throws IOException {
+        try (LocalCluster localCluster = startShortCircuitCluster()) {
+            localCluster.getNode(0).pause();
+            try (JobProcess job = startBarrierJob(getAgentOptions(localCluster.getNode(0)))) {
+                job.releaseBarrier();
+
+                assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+                assertThat(job.findLogLines("the node has not opened the session"))
+                        .hasSize(1);
+                assertThat(job.findLogLines(" files to Spongepool"))
+                        .anyMatch(line -> line.matches(".* spilled \\d{7} bytes .*"));
+            }
         }
     }
 
@@ -274,6 +285,14 @@ public abstract class AbstractAgentTest {
     private static Path findCodeSource(Class<?> type) {
         return Path.of(URI.create(
                 type.getProtectionDomain().getCodeSource().getLocation().toString()));
+    }
+
+    private LocalCluster startShortCircuitCluster() throws IOException {
+        return LocalCluster.builder(createJobDirectory().resolve("cluster"))
+                .nodeCount(1)
+                .memoryBytes(16L << 20)
+                .enableShortCircuit()
+                .start();
     }
 
     private List<LocalNode> getLenders() {

@@ -35,6 +35,20 @@ public final class Fixtures {
                 .setting(0, "memory.size", "0");
     }
 
+    /** Tasks then write their first few MiB themselves, and the rest through the node. */
+    public static ClusterBuilder enableSmallGrants(ClusterBuilder builder) {
+        return builder.enableShortCircuit().setting(0, "memory.size", "8m");
+    }
+
+    /** Returns one node, whose initial grant is 32 MiB. */
+    public static ClusterBuilder configureLocalPool(Path directory) {
+        return configureCluster(directory)
+                .nodeCount(1)
+                .enableShortCircuit()
+                .diskBytes(1024 * MIB)
+                .setting(0, "memory.size", "256m");
+    }
+
     public static long sumMetric(LocalCluster cluster, String name) throws IOException {
         long sum = 0;
         for (LocalNode node : cluster.getNodes()) {

@@ -74,7 +74,8 @@ class HadoopCompatibilityTest {
         jars.add(ClassUtil.findContainingJar(WordCount.class));
         Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 16_000, 12_000, 1500, 1500, 1500);
         Path output = directory.resolve("output");
-        try (LocalCluster cluster = Fixtures.configureCluster(directory).start();
+        try (LocalCluster cluster = Fixtures.enableSmallGrants(Fixtures.configureCluster(directory))
+                        .start();
                 YarnCluster yarn = new YarnCluster(
                         directory.resolve("yarn"), javaHome, copyResources() + ":" + String.join(":", jars))) {
             yarn.startDaemons(List.of(cluster.getNode(0).getSocket()), "-Dyarn.nodemanager.resource.memory-mb=4096");
@@ -98,6 +99,8 @@ class HadoopCompatibilityTest {
                     .isGreaterThan(job.getCounter("Map output materialized bytes") * 3 / 2);
             assertThat(job.getCounter(SpillCounter.REMOTE_MEMORY_BYTES)).isPositive();
             Fixtures.waitUntilEmpty(cluster);
+            assertThat(cluster.getNode(0).getMetric("SHORT_CIRCUIT_BYTES_TOTAL"))
+                    .isPositive();
             verifyService(cluster, yarn);
         }
     }

@@ -88,6 +88,20 @@ class LocalJobTest {
         Fixtures.waitUntilEmpty(sharedCluster);
     }
 
+    @Test
+    void keepsSmallSpillsWithoutWaitingForHungNode() throws Exception {
+        corpus = Corpus.generateSkewed(directory.resolve("small-input"), 6000, 6000);
+        try (LocalCluster cluster = Fixtures.configureLocalPool(directory).start()) {
+            socket = cluster.getNode(0).getSocket();
+            cluster.getNode(0).pause();
+            HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN);
+
+            assertThat(job.getCounter(SPILLED_BYTES)).isGreaterThan(job.getCounter(MAP_OUTPUT_BYTES) * 3 / 2);
+            assertThat(job.getCounter(BLOCKED_MILLIS)).isZero();
+            assertThat(job.getCounter(FALLBACK_TASKS)).isZero();
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void matchesStockOutputWithoutSpillingToDisk(HadoopVersion testedVersion) throws Exception {

@@ -51,6 +51,21 @@ class HiveTest extends AbstractYarnTest {
     }
 
     @Test
+    void keepsSmallSpillsWithoutWaitingForHungNode() throws Exception {
+        tables = new SkewedTables(directory.resolve("small"), 20_000);
+        tables.writeFiles(1, 0);
+        startClusters(Fixtures.configureLocalPool(directory), 3);
+        getOwner().pause();
+        JobResult result = waitForResults(startWithAgent(createScript(JOIN), "-Dtez.runtime.io.sort.mb=2"))
+                .get("join");
+
+        assertThat(result.digest()).isEqualTo(tables.computeJoinDigest());
+        // Both Tez's sorter and Hive's row container spill the table.
+        assertThat(result.getCounter("SPILLED_BYTES")).isGreaterThan(tables.rowCount() * Words.WORD_BYTES * 3 / 2);
+        assertThat(result.counters()).doesNotContainKeys("BLOCKED_MILLIS", "FALLBACK_TASKS");
+    }
+
+    @Test
     void spillsWindowOnMapReduce() throws Exception {
         startClusters(configurePool(), 3);
         verifySpilledQueries(waitForResults(startWithAgent(createScript(WINDOW), MAPREDUCE)));

@@ -42,7 +42,7 @@ class OlderVersionsTest extends AbstractYarnTest {
                 "org.apache.tez:tez-mapreduce:" + tezVersion,
                 "org.apache.hive:hive-exec:" + hiveVersion,
                 "org.apache.hive:" + metastore + ":" + hiveVersion);
-        pool = configurePool().start();
+        pool = Fixtures.enableSmallGrants(configurePool()).start();
         Path yarnDirectory = directory.resolve("yarn");
         yarn = new TezCluster(
                 new YarnCluster(yarnDirectory, javaHome, String.join(":", classPath)),
@@ -75,6 +75,7 @@ class OlderVersionsTest extends AbstractYarnTest {
         assertThat(yarn.findLogLines("Spongepool could not")).isEmpty();
         // Each of the three queries on Tez spills the table twice, and each of the four spills 90% of its rows.
         assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isGreaterThan(ROW_COUNT * Words.WORD_BYTES * 96 / 10);
+        assertThat(getOwner().getMetric("SHORT_CIRCUIT_BYTES_TOTAL")).isPositive();
         Fixtures.waitUntilEmpty(pool);
     }
 

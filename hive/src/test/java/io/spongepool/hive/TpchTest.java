@@ -46,7 +46,8 @@ class TpchTest extends AbstractYarnTest {
             statements.addAll(readQuery(number));
         }
         HiveScript script = new HiveScript(statements);
-        startClusters(configurePool(), 8);
+        // In query 16, each session has three maps that wait for a reducer, which needs another container.
+        startClusters(Fixtures.enableSmallGrants(configurePool()), 12);
         HadoopProcess stockClient = script.startSession(yarn, directory.resolve("stock"), SPILL_OPTIONS);
         HadoopProcess client = script.startSession(
                 yarn,

@@ -287,6 +287,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         selectRuntime(newJavaVersion, "org.apache.spark:spark-sql_" + versions);
         matchesStockResultsAndAccountsForEveryByte(OPERATOR_SETTINGS.get(0));
         publishesNoOutputOfAttemptsThatIgnoreLostData();
+        writesLocalBytesItselfAndTheRestThroughTheNode();
     }
 
     private SparkRuntime getRuntime() throws IOException {
