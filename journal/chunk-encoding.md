@@ -22,6 +22,10 @@ Other data, in 128 KiB blocks, on a busier machine. These are the generators' re
 | TeraGen records, sorted, framed as in an IFile | 2.65; 553; 3,113 | 3.63; 345; 888 |
 | TPC-H `lineitem` as text, sorted by part | 2.09; 329; 2,348 | 3.10; 219; 779 |
 
+Real jobs on four nodes without the short circuit, as appended over stored bytes from the nodes' counters, one run each: TeraSort 3.60;
+the 22 TPC-H queries on Spark SQL 1.53 on top of Spark's own LZ4, and 6.1 with `spark.shuffle.spill.compress=false`, which stores
+161 MB instead of 187; a Hive join and window over `lineitem` 2.12 and 2.18.
+
 The owner compresses if half of its cores, at 350 MB/s each, outrun the link, or the disks once the session uses them. So a
 machine of 2 cores sends plain bytes at 10 Gbit/s and compresses at the peak. An attempt on random bytes runs at 5.3 GiB/s
 (64 KiB) to 0.9 GiB/s (4 KiB), so each failure skips four times as many bytes as the last. That leaves 1% of the owner's CPU.

@@ -67,6 +67,46 @@ one JVM then gave:
 **With all cores busy, the goal of 1.2 times is missed.** No idle core then hides the deletion, the checksums add 15%, and at 7 GiB/s
 the writers wait 4 to 49 ms for grants.
 
+## The remaining misses
+
+The same kind of VM, in ms. Each change was timed by itself, but not alternately.
+
+| Symptom | Wrong guess | Cause and change | Before | After |
+|---|---|---|---|---|
+| 1 GiB through 4,096 writers | Buffers and garbage collection | Grants ended at a tenth of the free space of an 8 GiB disk. Now half | 5,873, one task | 1,205 to 1,276 (local files: 1,215 to 1,519) |
+| 16 MiB on four disks (`shapes` 31001, without the large task) | Large tasks had used up the grants | One segment reached one disk's dirty limit. The first 16 MiB now span all directories | 72 to 82 | 10 to 14 |
+| 2 GiB from 4 threads; from 16 | | Writers waited for grants. The step now grows with the writers, up to four times | 343 to 391; 298 to 433 | 289 to 337; 291 to 333 |
+
+Sweeps now touch free memory before each task, on both sides. `dd` needed 9 s for 5 GiB; a JVM that pretouches its heap needs 1 to 2 s.
+Medians of three tasks, in one run of each sweep; bold is over 1.2 times plus 15 ms:
+
+| Sweep | Local files | Spongepool |
+|---|---|---|
+| `small`, new JVM: 4 KiB; 64 KiB; 1 MiB; 16 MiB; 256 MiB | 13; 20; 22; 38; 227 | 16; 17; 13; 24; **314** |
+| The same, warm | 1; 1; 2; 20; 195 | 1; 1; 3; 16; 194 |
+| New JVM: 4,096 files of 4 KiB; of 64 KiB; in turn; 4,096 writers | 535; 695; 369; 1,686 | 113; 257; 122; 1,876 (worst 2,862) |
+| The same, warm | 338; 584; 430; 2,221 | 59; 270; 71; 1,932 |
+| `call-size`: 16 B; 256 B; 4 KiB; 64 KiB; 1 MiB | 1,094; 1,373; 2,387; 1,341; 1,007 | 852; 1,271; 1,233; 1,145; **1,250** |
+| `threads`, 2 GiB: 1; 2; 4; 8; 16 | 1,373; 703; 456; 287; 251 | 1,277; 810; 515; **424**; **505** |
+
+The loss with 8 and 16 threads is mostly in the writes, and was not profiled. At the scenario's own 4 GiB, a tenth of the bytes left the
+grant, probably at this VM's dirty limit: 4 and 16 threads took 1,714 and 1,369 against 1,153 and 639. Beside the large task of seed 31001,
+small tasks still take 0.6 and 1.1 s; on local files they took 0.6 and 1.2 s in this comparison.
+
+**At the peak** (4 owners, 3 lenders, one run), from new JVMs: twelve spills of 1 MiB took 7 to 17 ms, median 9, against 10 to 845, median
+260. Four of 16 MiB took 443 to 778 against 2,028 to 3,441. With 9 owners and 6 lenders on the same 8 cores, the median was 49 ms.
+
+**Small spills of engines**, before these changes, in seconds. Every output equaled stock's, and the recorded blocked times were 0.
+
+| Job | Runs | Stock | Spongepool | With a stopped node |
+|---|---|---|---|---|
+| Hadoop, 35 MB | 3 | 1.6 to 2.7 | 1.5 to 2.2 | 1.6 to 1.9 |
+| Spark, 19 MB | 3 | 6.1 to 9.8 | 7.4 to 7.7 | 7.2 to 9.5 |
+| Pig, 17 MB | 3 | 2.7 to 3.3 | 2.5 to 3.3 | 2.6 to 3.4 |
+| Tez, 50 MB, warm session | 3 | 0.9 to 1.3 | 1.1 to 1.3 | 0.8 to 0.9 |
+| Hive, 2,709 bytes, warm session | 3 | 0.5 to 0.7 | 0.5 to 0.6 | 0.6 to 0.7 |
+| Hive, a sliding window over 300,000 rows | 2 | 11.7; 21.3 | 13.9; 13.2 | 11.3, one run |
+
 ## Sessions that stall
 
 Buffers of unanswered appends cannot be evicted, and each session could hold 2 MiB, so 80 sessions on a paused node took the JVM's

@@ -93,3 +93,6 @@ running `report` on those jobs' logs. The cache was a fifth of the worker's idle
 
 Stock Spark spent 46 s in 5,792 seeks, and stock Pig read 1.4 times what it wrote. Stock Hive read almost nothing back from
 the disk. No constant was fitted to these six jobs.
+
+Running `report` on the logs of new stock runs, with the same caches, gave 22.9 s for Tez, 32.4 for Hive's join and 78.3 for Spark.
+The scenarios of Hadoop and Pig use the local job runner, which writes no history.
