@@ -57,9 +57,12 @@ public final class SystemMemory {
     List<MemoryDomain> readDomains() throws IOException {
         List<String> memoryInfo = Files.readAllLines(procDirectory.resolve("meminfo"));
         List<MemoryDomain> domains = new ArrayList<>();
+        // Linux 3.14 added MemAvailable.
+        List<String> availableKeys = memoryInfo.stream().anyMatch(line -> line.startsWith("MemAvailable:"))
+                ? List.of("MemAvailable:")
+                : List.of("MemFree:", "Active(file):", "Inactive(file):");
         domains.add(new MemoryDomain(
-                1024 * sumValues(memoryInfo, List.of("MemTotal:")),
-                1024 * sumValues(memoryInfo, List.of("MemAvailable:"))));
+                1024 * sumValues(memoryInfo, List.of("MemTotal:")), 1024 * sumValues(memoryInfo, availableKeys)));
         for (Cgroup cgroup : cgroups) {
             long limitBytes = UNLIMITED_BYTES;
             for (String name : cgroup.layout().limitFiles()) {

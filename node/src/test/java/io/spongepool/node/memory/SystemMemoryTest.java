@@ -66,6 +66,15 @@ class SystemMemoryTest {
     }
 
     @Test
+    void estimatesAvailableMemoryOnKernelThatDoesNotReportIt() throws IOException {
+        writeFile("proc/self/cgroup", "0::/");
+        writeFile("proc/self/mountinfo", "30 1 0:26 / /proc rw - proc proc rw");
+        writeFile("proc/meminfo", "MemTotal: 1000 kB\nMemFree: 100 kB\nActive(file): 150 kB\nInactive(file): 250 kB");
+
+        assertThat(readDomains()).containsExactly(MACHINE);
+    }
+
+    @Test
     void readsThisMachine() throws IOException {
         MemoryDomain machine = new SystemMemory(Path.of("/proc")).readDomains().get(0);
 
