@@ -95,12 +95,17 @@ final class DeviceMonitor {
         return shared;
     }
 
+    /** Returns whether another job is syncing files. */
+    boolean hasForeignSyncs() {
+        return flushesPerSecond >= MIN_FOREIGN_FLUSHES_PER_SECOND;
+    }
+
     /**
      * Returns a rate just below the device's while another job syncs files, and otherwise 0. A device that meters its
      * rate makes each request wait for the next period once the node has used up this one.
      */
     long getPacingBytesPerSecond(long nowNanos) {
-        return flushesPerSecond >= MIN_FOREIGN_FLUSHES_PER_SECOND && nowNanos - lastRateNanos < MAX_PACING_NANOS
+        return hasForeignSyncs() && nowNanos - lastRateNanos < MAX_PACING_NANOS
                 ? (long) (0.9 * lastSampleBytesPerSecond)
                 : 0;
     }
@@ -162,8 +167,7 @@ final class DeviceMonitor {
             totals.writtenBytes += completedWriteBytes;
             totals.readBytes += completedReadBytes;
         }
-        if (flushesPerSecond >= MIN_FOREIGN_FLUSHES_PER_SECOND
-                || foreignWriteBytesPerSecond > assumedBytesPerSecond / 3.0) {
+        if (hasForeignSyncs() || foreignWriteBytesPerSecond > assumedBytesPerSecond / 3.0) {
             lastForeignWriteNanos = nowNanos;
         }
         shared = counters != null && unsubmittedBytesPerSecond > SHARED_FRACTION * assumedBytesPerSecond;

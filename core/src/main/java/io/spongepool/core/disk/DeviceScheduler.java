@@ -67,6 +67,7 @@ final class DeviceScheduler {
     private long nextWriteNanos;
     private boolean delaying;
     private boolean probing;
+    private boolean directWriteDue;
 
     DeviceScheduler(DiskContext context) {
         this.context = context;
@@ -91,7 +92,9 @@ final class DeviceScheduler {
 
     /** A disk divides its time by queued bytes, so beside other long transfers a whole turn is submitted at once. */
     boolean isShared() {
-        return monitor.isShared() || (isReclaiming() && monitor.isContended());
+        return monitor.isContended()
+                ? monitor.isShared() || isReclaiming()
+                : monitor.isShared() && !monitor.hasForeignSyncs();
     }
 
     /** A short extent costs other jobs two seeks as well, so on a busy disk it waits one turn for more bytes. */
@@ -187,30 +190,44 @@ final class DeviceScheduler {
     private boolean hasRoom() {
         int pieceCount = (writes.isOverdue() ? 0 : writes.pieceCount) + (reads.isOverdue() ? 0 : reads.pieceCount);
         long bytes = (writes.isOverdue() ? 0 : writes.bytes) + (reads.isOverdue() ? 0 : reads.bytes);
+        if (isYieldingToSyncs()) {
+            return pieceCount == 0;
+        }
         long limitBytes = isShared() ? getTurnBytes() : 2L * getPieceBytes();
         return pieceCount < (isShared() ? 1 : 2)
                 || (pieceCount < MAX_PIECE_COUNT && bytes + getPieceBytes() / 2 < limitBytes);
     }
 
     private @Nullable Turn selectTurn() {
-        WriteBackQueue.Candidate write = null;
-        if (!probing && !writes.isOverdue()) {
-            boolean aboveThreshold = context.getUnwrittenBytes() - writes.bytes > context.writeBackThresholdBytes;
-            boolean earlyWrites = hasEarlyWrites();
-            for (Volume volume : volumes) {
-                write = volume.writeBack.selectCandidate(write, aboveThreshold, earlyWrites);
-            }
-        }
-        if (write != null && write.getKind() == Turn.Kind.URGENT_WRITE) {
-            lastUrgentNanos = context.getNanos();
-        }
+        Turn write = probing || writes.isOverdue() ? null : selectWrite();
         if (hasReads() && (write == null || write.getKind().isEarly() || writeLeadBytes > 0)) {
             return context.readAhead.startTurn(this);
         }
         if (write != null || probing || reads.isOverdue() || monitor.isContended()) {
+            directWriteDue = write instanceof WriteBackQueue.Candidate;
             return write;
         }
         return context.readAhead.startEarlyTurn(this);
+    }
+
+    /** Direct writes and required write-backs alternate. */
+    private @Nullable Turn selectWrite() {
+        boolean aboveThreshold = context.getUnwrittenBytes() - writes.bytes > context.writeBackThresholdBytes;
+        boolean earlyWrites = hasEarlyWrites();
+        WriteBackQueue.Candidate writeBack = null;
+        for (Volume volume : volumes) {
+            writeBack = volume.writeBack.selectCandidate(writeBack, aboveThreshold, earlyWrites);
+        }
+        if (writeBack != null && writeBack.getKind() == Turn.Kind.URGENT_WRITE) {
+            lastUrgentNanos = context.getNanos();
+        }
+        Turn direct = context.writer.findDirectTurn(this);
+        return direct != null
+                        && (directWriteDue
+                                || writeBack == null
+                                || writeBack.getKind().isEarly())
+                ? direct
+                : writeBack;
     }
 
     private int submitPiece(Turn current) {
@@ -261,7 +278,12 @@ final class DeviceScheduler {
     }
 
     private int getPieceBytes() {
-        return getBytesIn(PIECE_NANOS, MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        return getBytesIn(PIECE_NANOS, isYieldingToSyncs() ? 0 : MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+    }
+
+    /** An fsync is several requests in sequence, and each waits for all pieces that are in the device. */
+    private boolean isYieldingToSyncs() {
+        return monitor.hasForeignSyncs() && !isShared() && !isReclaiming();
     }
 
     /** Uses the rate of all jobs together. Otherwise a busy disk would get shorter turns, and become slower still. */

@@ -96,12 +96,29 @@ public final class SegmentStore implements DiskStore {
 
     @Override
     public void write(Payload data, long streamId, Callback<Long> callback) {
+        submitWrite(data, streamId, false, callback);
+    }
+
+    @Override
+    public void writeDirectly(Payload data, long streamId, Callback<Long> callback) {
+        submitWrite(data, streamId, true, callback);
+    }
+
+    /** One turn is in the device while the next accumulates. Such a queue would delay other jobs' syncs. */
+    @Override
+    public long getDirectWindowBytes() {
+        return isContended() && sumOverHealthyDevices(device -> device.monitor.hasForeignSyncs() ? 1 : 0) == 0
+                ? sumOverHealthyDevices(device -> 2L * device.getTurnBytes())
+                : 0;
+    }
+
+    private void submitWrite(Payload data, long streamId, boolean direct, Callback<Long> callback) {
         Objects.checkIndex(data.length(), CoreSettings.MAX_CHUNK_BYTES + 1);
         if (idle) {
             hasSlots = true;
             scheduleTick(false);
         }
-        context.writer.submitWrite(data, streamId, callback);
+        context.writer.submitWrite(data, streamId, direct, callback);
     }
 
     @Override

@@ -16,13 +16,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns slots to directories and copies them to the page cache. The kernel serializes buffered writes to one file, so
- * each segment has one queue, whose slots share calls.
+ * each segment has one queue, whose slots share calls. Direct writes have segments of their own, and wait for turns.
  */
 final class SlotWriter {
     /** A smaller segment is more likely to be deleted whole, which unlike a hole never makes the kernel write it. */
@@ -35,7 +36,7 @@ final class SlotWriter {
     /** Bounds the wait for freed space, whose directory may hang. */
     private static final long MAX_RELEASE_WAIT_NANOS = Durations.SECOND;
 
-    private record Request(Payload data, long streamId, int failureCount, Callback<Long> callback) {
+    private record Request(Payload data, long streamId, boolean direct, int failureCount, Callback<Long> callback) {
         int getSlotBytes() {
             return DiskStore.getSlotBytes(data.length());
         }
@@ -43,10 +44,10 @@ final class SlotWriter {
 
     private record Attempt(Request request, Range slot, long startNanos) {}
 
-    private record StreamKey(Volume volume, long streamId) {}
+    private record StreamKey(Volume volume, long streamId, boolean direct) {}
 
     /** A segment that takes appends or has unfinished ones. */
-    private static final class Appender {
+    private final class Appender implements Turn {
         final Segment segment;
         final StreamKey key;
         final Queue<Attempt> attempts = new ArrayDeque<>();
@@ -57,6 +58,16 @@ final class SlotWriter {
             this.segment = segment;
             this.key = key;
         }
+
+        @Override
+        public Kind getKind() {
+            return Kind.WRITE;
+        }
+
+        @Override
+        public int submitPiece(int maxBytes, IntConsumer onComplete) {
+            return appendersWaitingForTurn.remove(this) ? submitBatch(this, true, maxBytes, onComplete) : 0;
+        }
     }
 
     private final DiskContext context;
@@ -64,6 +75,7 @@ final class SlotWriter {
     private final Map<StreamKey, Appender> appendersByStream = new LinkedHashMap<>();
     private final Map<Segment, Appender> appendersBySegment = new HashMap<>();
     private final Set<Appender> appendersWaitingForSpace = new LinkedHashSet<>();
+    private final Set<Appender> appendersWaitingForTurn = new LinkedHashSet<>();
     private int lastVolumeIndex;
     private long externalBytes;
     private long copyingBytes;
@@ -74,8 +86,23 @@ final class SlotWriter {
         this.random = random;
     }
 
-    void submitWrite(Payload data, long streamId, Callback<Long> callback) {
-        submitRequest(new Request(data, streamId, 0, callback));
+    void submitWrite(Payload data, long streamId, boolean direct, Callback<Long> callback) {
+        submitRequest(new Request(data, streamId, direct, 0, callback));
+    }
+
+    /** Returns the direct write that has waited longest for {@code device}. */
+    @Nullable
+    Turn findDirectTurn(DeviceScheduler device) {
+        for (Appender appender : appendersWaitingForTurn) {
+            Attempt first = appender.attempts.element();
+            if (appender.segment.volume.device.equals(device)
+                    && device.isWorthTurn(
+                            appender.segment.appendOffset - first.slot().offset(),
+                            context.getNanos() - first.startNanos())) {
+                return appender;
+            }
+        }
+        return null;
     }
 
     void setExternalBytes(long bytes) {
@@ -104,6 +131,7 @@ final class SlotWriter {
         sealSegments(segment ->
                 context.getNanos() - segment.lastAppendNanos >= SEGMENT_IDLE_NANOS || isSpaceScarce(segment));
         resumeWrites();
+        List.copyOf(appendersWaitingForTurn).forEach(this::startCopy);
     }
 
     void sealSegments(Predicate<Segment> condition) {
@@ -138,7 +166,7 @@ final class SlotWriter {
             rejectRequest(request);
             return;
         }
-        Appender appender = getAppender(new StreamKey(volume, request.streamId()), length);
+        Appender appender = getAppender(new StreamKey(volume, request.streamId(), request.direct()), length);
         Segment segment = appender.segment;
         Range slot = new Range(segment.appendOffset, length);
         segment.appendOffset += length;
@@ -219,18 +247,27 @@ final class SlotWriter {
         if (appender.copying) {
             return;
         }
-        Attempt first = appender.attempts.peek();
-        if (first == null) {
+        if (appender.attempts.isEmpty()) {
             if (appender.sealed) {
                 sealAppender(appender);
             }
-            return;
+        } else if (appender.key.direct() && appender.segment.volume.isHealthy()) {
+            appendersWaitingForTurn.add(appender);
+            appender.segment.volume.device.requestDispatch();
+        } else {
+            appendersWaitingForTurn.remove(appender);
+            submitBatch(appender, false, MAX_BATCH_BYTES, bytes -> {});
         }
+    }
+
+    /** Returns the submitted bytes, which {@code onComplete} receives later, or 0 if the batch waits for space. */
+    private int submitBatch(Appender appender, boolean direct, int maxBytes, IntConsumer onComplete) {
+        Attempt first = appender.attempts.element();
         Segment segment = appender.segment;
         List<Attempt> batch = new ArrayList<>();
         int length = 0;
         for (Attempt attempt : appender.attempts) {
-            if (length > 0 && length + attempt.slot().length() > MAX_BATCH_BYTES) {
+            if (length > 0 && length + attempt.slot().length() > maxBytes) {
                 break;
             }
             length += attempt.slot().length();
@@ -238,28 +275,36 @@ final class SlotWriter {
         }
         if (context.getNanos() - first.startNanos() < MAX_RELEASE_WAIT_NANOS && tryReleaseSpace(segment, length)) {
             appendersWaitingForSpace.add(appender);
-            return;
+            return 0;
         }
         batch.forEach(unused -> appender.attempts.remove());
         appender.copying = true;
         copyingBytes += length;
         Range range = new Range(first.slot().offset(), length);
         segment.volume.copies.<Boolean>runCall(
-                callback -> segment.volume.files.write(
-                        segment.id,
-                        range.offset(),
-                        batch.stream()
-                                .map(attempt -> attempt.request().data().share())
-                                .toList(),
-                        callback),
+                callback -> {
+                    List<Payload> slots = batch.stream()
+                            .map(attempt -> attempt.request().data().share())
+                            .toList();
+                    if (direct) {
+                        segment.volume.files.writeDirectly(segment.id, range.offset(), slots, callback);
+                    } else {
+                        segment.volume.files.write(segment.id, range.offset(), slots, callback);
+                    }
+                },
                 Callback.of(
                         unused -> {
                             finishCopy(appender, range);
-                            batch.forEach(attempt -> finishAttempt(segment, attempt));
+                            batch.forEach(attempt -> finishAttempt(segment, attempt, direct));
                             startCopy(appender);
+                            onComplete.accept(range.length());
                         },
-                        failure -> failCopy(appender, batch, range, failure)),
+                        failure -> {
+                            failCopy(appender, batch, range, failure);
+                            onComplete.accept(range.length());
+                        }),
                 unused -> segment.volume.releaser.freeRange(segment, range));
+        return range.length();
     }
 
     /** Freed slots count as available at once, so a write near a limit must first return their space. */
@@ -308,7 +353,7 @@ final class SlotWriter {
         }
     }
 
-    private void finishAttempt(Segment segment, Attempt attempt) {
+    private void finishAttempt(Segment segment, Attempt attempt, boolean direct) {
         Request request = attempt.request();
         Volume volume = segment.volume;
         Consumer<Boolean> onComplete = stored -> {
@@ -324,6 +369,10 @@ final class SlotWriter {
         if (segment.writeBackFailed || volume.getState() == Volume.State.FAILED) {
             volume.writeBack.addUnwrittenBytes(-attempt.slot().length());
             onComplete.accept(false);
+        } else if (direct) {
+            volume.writeBack.addUnwrittenBytes(-attempt.slot().length());
+            volume.recordWriteBack(attempt.slot().length());
+            onComplete.accept(true);
         } else if (volume.isWriteThrough()) {
             volume.writeBack.addSlot(segment, attempt.slot());
             volume.writeBack.waitForSlot(segment, attempt.slot(), false, onComplete);
@@ -335,7 +384,8 @@ final class SlotWriter {
 
     private void retryRequest(Volume failedVolume, Request request) {
         failedVolume.slotBytes -= request.getSlotBytes();
-        submitRequest(new Request(request.data(), request.streamId(), request.failureCount() + 1, request.callback()));
+        submitRequest(new Request(
+                request.data(), request.streamId(), request.direct(), request.failureCount() + 1, request.callback()));
     }
 
     private void rejectRequest(Request request) {

@@ -29,7 +29,7 @@ interface Turn {
 
     /**
      * Submits the next {@code maxBytes}, or one larger slot. Returns the byte count, which {@code onComplete} receives
-     * later, or 0 at the end of the extent. A call directly after the turn's creation submits something.
+     * later, or 0 at the end of the extent.
      */
     int submitPiece(int maxBytes, IntConsumer onComplete);
 }

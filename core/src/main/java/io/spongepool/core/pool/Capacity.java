@@ -174,7 +174,9 @@ public final class Capacity {
     /** Returns the queued bytes that keep the disks busy without adding much latency. */
     public long getDiskQueueLimitBytes() {
         long bytes = Math.min(
-                Durations.getBytesIn(DISK_QUEUE_NANOS, disk.getWriteBytesPerSecond()),
+                Math.max(
+                        disk.getDirectWindowBytes(),
+                        Durations.getBytesIn(DISK_QUEUE_NANOS, disk.getWriteBytesPerSecond())),
                 context.settings.getStagingBytes() / 2);
         return Math.max(4L * context.settings.getChunkBytes(), bytes);
     }

@@ -154,34 +154,39 @@ public final class WriteQueue {
         if (copyingBytes.get() == 0) {
             lastCopyNanos = context.getNanos();
         }
-        copyingBytes.add(write.bytes());
+        // Only the node's own chunks can wait for a turn of the disk, since they are safe in staging.
+        boolean direct = write.kind() == Kind.OWN_DISK && disk.getDirectWindowBytes() > 0;
+        int copiedBytes = direct ? 0 : write.bytes();
+        copyingBytes.add(copiedBytes);
         int transitBytes = write.kind().isWriteThrough() ? write.bytes() : 0;
         writeThroughBytes.add(transitBytes);
         Runnable releaseTransitBytes = () -> {
             writeThroughBytes.subtract(transitBytes);
             onRoomAvailable();
         };
-        disk.write(
-                write.data(),
-                write.streamId(),
-                Callback.of(
-                        address -> {
-                            finishCopy(write);
-                            if (write.kind().isWriteThrough()) {
-                                disk.evict(address, false, releaseTransitBytes);
-                            }
-                            write.callback().onSuccess(address);
-                        },
-                        failure -> {
-                            finishCopy(write);
-                            write.callback().onFailure(failure);
-                            releaseTransitBytes.run();
-                        }));
+        Callback<Long> callback = Callback.of(
+                address -> {
+                    finishCopy(write, copiedBytes);
+                    if (write.kind().isWriteThrough()) {
+                        disk.evict(address, false, releaseTransitBytes);
+                    }
+                    write.callback().onSuccess(address);
+                },
+                failure -> {
+                    finishCopy(write, copiedBytes);
+                    write.callback().onFailure(failure);
+                    releaseTransitBytes.run();
+                });
+        if (direct) {
+            disk.writeDirectly(write.data(), write.streamId(), callback);
+        } else {
+            disk.write(write.data(), write.streamId(), callback);
+        }
     }
 
-    private void finishCopy(Write write) {
+    private void finishCopy(Write write, int copiedBytes) {
         lastCopyNanos = context.getNanos();
-        copyingBytes.subtract(write.bytes());
+        copyingBytes.subtract(copiedBytes);
         getPendingCounter(write.kind()).subtract(write.bytes());
     }
 

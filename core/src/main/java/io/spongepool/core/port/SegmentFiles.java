@@ -94,6 +94,9 @@ public interface SegmentFiles {
      */
     void write(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback);
 
+    /** Like {@link #write}, with direct I/O. The kernel's write-back throttling does not apply to it. */
+    void writeDirectly(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback);
+
     /** Announces that a segment gets no more writes, so that the file system frees what it allocated ahead. */
     void seal(long segmentId);
 

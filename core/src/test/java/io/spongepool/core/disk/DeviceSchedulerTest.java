@@ -69,6 +69,51 @@ class DeviceSchedulerTest extends StoreTestBase {
     }
 
     @Test
+    void queuesOnePieceWhileAnotherJobSyncs() {
+        disk.bytesPerSecond = 15 * MIB;
+        disk.flushesPerSecond = 20;
+        startStore(disk);
+        evictSlots(writeSlots(400, 128 << 10, 1), false);
+        measureMillisUntil(store::hasOtherWriters);
+        disk.maxQueueNanos = 0;
+
+        measureMillisUntil(() -> evictionCount == 400);
+
+        assertThat(disk.maxQueueNanos).as("one seek and one slot").isLessThan(17 * Durations.MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0, false", "true, 0, true", "true, 20, false"})
+    void offersDirectWritesOnlyBesideJobsThatDoNotSync(boolean busy, int flushesPerSecond, boolean expected) {
+        disk.flushesPerSecond = flushesPerSecond;
+        startStore(disk);
+        if (busy) {
+            disk.startForeignReader(MIB);
+        }
+        clock.runForMillis(3000);
+
+        assertThat(store.getDirectWindowBytes() > 0).isEqualTo(expected);
+    }
+
+    @Test
+    void alternatesLongDirectWritesWithWriteBacks() {
+        startStore(disk);
+        disk.startForeignReader(8 * MIB);
+        clock.runForMillis(3000);
+        evictSlots(writeSlots(500, MIB, 5), false);
+        List<Long> addresses = writeSlotsDirectly(500, 5);
+
+        clock.runForMillis(7000);
+
+        assertThat(List.of(addresses.size(), evictionCount))
+                .allSatisfy(count -> assertThat(count).isBetween(200, 300));
+        measureMillisUntil(() -> addresses.size() + evictionCount == 1000);
+        assertThat(store.getUnwrittenBytes()).isZero();
+        assertThat(disk.getTransferredBytes(true)).isEqualTo(1000 * MIB);
+        assertThat(disk.payloadCount).isZero();
+    }
+
+    @Test
     void writesLongExtentsBesideStreamingJob() {
         startStore(disk);
         disk.startForeignReader(8 * MIB);

@@ -193,6 +193,40 @@ class DiskFaultTest extends StoreTestBase {
         assertThat(measureMillisUntil(() -> evictionCount == 10)).isLessThan(200);
     }
 
+    /** One unlink for each of the other job's requests would take 170 s. */
+    @Test
+    void deletesSegmentsWithinCleanupDeadlineOnBusyDiskThatDiscards() {
+        disk.discards = true;
+        startStore(disk);
+        List<Long> addresses = writeSlots(1000, MIB, 1000);
+        clock.runForMillis(60_000);
+        disk.startForeignReader(16 * MIB);
+
+        freeSlots(addresses);
+
+        assertThat(measureMillisUntil(disk.segmentLengths::isEmpty)).isLessThan(30_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsDirectWritesInOtherDirectory(boolean hangs) {
+        startStore(disk, otherDisk);
+        if (hangs) {
+            disk.blockCalls("writeDirectly");
+        } else {
+            disk.failures.put("writeDirectly", Failure.Kind.UNAVAILABLE);
+        }
+
+        List<Long> addresses = writeSlotsDirectly(70, 7);
+
+        assertThat(measureMillisUntil(() -> addresses.size() == 70)).isLessThan(hangs ? 35_000 : 5000);
+        assertThat(addresses)
+                .allMatch(address -> otherDisk.segmentLengths.containsKey(
+                        DiskAddress.decode(address).segmentId()));
+        assertThat(store.getUnwrittenBytes()).isZero();
+        assertThat(disk.payloadCount).isZero();
+    }
+
     @Test
     void subtractsTasksFilesThatFreeSpaceDoesNotYetShow() {
         disk.spaceLags = true;

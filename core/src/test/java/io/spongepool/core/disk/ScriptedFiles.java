@@ -63,6 +63,9 @@ public final class ScriptedFiles implements SegmentFiles {
     /** The written bytes that the free space does not yet reflect. */
     long uncommittedBytes;
 
+    /** Each unlink waits for a request to the device. */
+    boolean discards;
+
     boolean spaceLags;
     boolean listable = true;
     int largePageBytes = DiskStore.BLOCK_BYTES;
@@ -171,10 +174,7 @@ public final class ScriptedFiles implements SegmentFiles {
 
     @Override
     public void write(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
-        int length = slots.stream()
-                .mapToInt(slot -> DiskStore.getSlotBytes(slot.length()))
-                .sum();
-        slots.forEach(Payload::release);
+        int length = consumeSlots(slots);
         runCall("write", callback, () -> {
             segmentLengths.put(segmentId, offset + length);
             uncommittedBytes += spaceLags ? length : 0;
@@ -182,6 +182,27 @@ public final class ScriptedFiles implements SegmentFiles {
             getRanges(dirtyRanges, segmentId).add(new Range(offset, length));
             return true;
         });
+    }
+
+    @Override
+    public void writeDirectly(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
+        Range range = new Range(offset, consumeSlots(slots));
+        transferRange(
+                true,
+                segmentId,
+                range,
+                () -> runCall("writeDirectly", callback, () -> {
+                    segmentLengths.put(segmentId, range.getEnd());
+                    return true;
+                }));
+    }
+
+    private static int consumeSlots(List<Payload> slots) {
+        int length = slots.stream()
+                .mapToInt(slot -> DiskStore.getSlotBytes(slot.length()))
+                .sum();
+        slots.forEach(Payload::release);
+        return length;
     }
 
     @Override
@@ -273,10 +294,15 @@ public final class ScriptedFiles implements SegmentFiles {
 
     @Override
     public void unlink(long segmentId, Callback<Boolean> callback) {
-        runCall("unlink", callback, () -> {
+        Runnable unlink = () -> runCall("unlink", callback, () -> {
             List.of(segmentLengths, cachedRanges, dirtyRanges, holes).forEach(map -> map.remove(segmentId));
             return true;
         });
+        if (discards) {
+            transferRange(true, -2, new Range(0, DiskStore.BLOCK_BYTES), unlink);
+        } else {
+            unlink.run();
+        }
     }
 
     private Attachment createAttachment() {

@@ -63,6 +63,15 @@ abstract class StoreTestBase implements DiskStore.Listener, EventLog {
         return addresses;
     }
 
+    List<Long> writeSlotsDirectly(int slotCount, int streamCount) {
+        List<Long> addresses = new ArrayList<>();
+        for (int index = 0; index < slotCount; index++) {
+            store.writeDirectly(
+                    disk.createPayload(MIB), index % streamCount, Callback.of(addresses::add, failures::add));
+        }
+        return addresses;
+    }
+
     void evictSlots(List<Long> addresses, boolean urgent) {
         addresses.forEach(address -> store.evict(address, urgent, () -> evictionCount++));
     }

@@ -39,12 +39,27 @@ final class AuditedDiskStore implements DiskStore {
 
     @Override
     public void write(Payload data, long streamId, Callback<Long> callback) {
+        checkUnwrittenBytes();
+        store.write(data, streamId, callback);
+    }
+
+    @Override
+    public void writeDirectly(Payload data, long streamId, Callback<Long> callback) {
+        checkUnwrittenBytes();
+        store.writeDirectly(data, streamId, callback);
+    }
+
+    @Override
+    public long getDirectWindowBytes() {
+        return store.getDirectWindowBytes();
+    }
+
+    private void checkUnwrittenBytes() {
         Violation.check(
                 store.getUnwrittenBytes() < node.getMaxUnwrittenBytes(),
                 "P7: {0} adds to {1} bytes that the kernel cannot drop",
                 node.info,
                 store.getUnwrittenBytes());
-        store.write(data, streamId, callback);
     }
 
     @Override

@@ -72,8 +72,11 @@ public final class SimulatedDevice {
                     file, offset + length - remainingBytes, JOB_REQUEST_BYTES, () -> writtenBytes += JOB_REQUEST_BYTES);
             readForOtherJob(this, jobBytes, JOB_REQUEST_BYTES);
         }
-        int lastBytes = remainingBytes;
-        return enqueueRequest(file, offset + length - lastBytes, lastBytes, () -> writtenBytes += lastBytes);
+        return writeDirectly(file, offset + length - remainingBytes, remainingBytes);
+    }
+
+    long writeDirectly(Object file, long offset, int length) {
+        return enqueueRequest(file, offset, length, () -> writtenBytes += length);
     }
 
     long readForOtherJob(Object file, long offset, int length) {

@@ -149,9 +149,18 @@ public final class SimulatedDisk implements SegmentFiles {
 
     @Override
     public void write(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
+        runCall(callback, createWrite(segmentId, offset, slots, false));
+    }
+
+    @Override
+    public void writeDirectly(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
+        runDeviceCall(callback, createWrite(segmentId, offset, slots, true));
+    }
+
+    private Consumer<Callback<Boolean>> createWrite(long segmentId, int offset, List<Payload> slots, boolean direct) {
         List<Content> contents =
                 slots.stream().map(SimulatedProcess::consumeContent).toList();
-        runCall(callback, reply -> {
+        return reply -> {
             if (getAvailableBytes()
                     < contents.stream()
                             .mapToLong(content -> DiskStore.getSlotBytes(content.length()))
@@ -168,9 +177,14 @@ public final class SimulatedDisk implements SegmentFiles {
             }
             Violation.check(
                     offset == file.length, "P2: a write at {0} does not extend a segment of {1}", offset, file.length);
-            contents.forEach(content -> appendSlot(file, content));
-            reply.onSuccess(true);
-        });
+            contents.forEach(content -> appendSlot(file, content, direct));
+            if (direct) {
+                node.queue.schedule(
+                        device.writeDirectly(file, offset, file.length - offset), () -> reply.onSuccess(true));
+            } else {
+                reply.onSuccess(true);
+            }
+        };
     }
 
     @Override
@@ -322,13 +336,15 @@ public final class SimulatedDisk implements SegmentFiles {
         return new Sample(node.hardware.diskBytes(), getAvailableBytes(), Long.MAX_VALUE, device.getCounters());
     }
 
-    private void appendSlot(SimulatedFile file, Content content) {
+    private void appendSlot(SimulatedFile file, Content content, boolean direct) {
         Range range = new Range(file.length, DiskStore.getSlotBytes(content.length()));
         file.slots.put(range.offset(), new Slot(range, content));
         file.length = range.getEnd();
         usedBytes += range.length();
         node.audit.addCopies(content, 1);
-        pageCache.writePages(file, range);
+        if (!direct) {
+            pageCache.writePages(file, range);
+        }
     }
 
     private void removeFile(long segmentId) {

@@ -38,6 +38,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NativeSegmentFiles.class);
     private static final int COPY_THREAD_COUNT =
             Math.min(8, Runtime.getRuntime().availableProcessors() + 1);
+    private static final int DIRECT_THREAD_COUNT = 8;
     private static final int RELEASE_THREAD_COUNT = 8;
 
     /** Up to this length, cached pages are copied on the core executor, which saves two thread wake-ups. */
@@ -69,6 +70,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     private final List<ExecutorService> pools = new ArrayList<>();
     private final Executor checker = createPool("disk-check", 1);
     private final Executor writers = createPool("cache-write", COPY_THREAD_COUNT);
+    private final Executor directWriters = createPool("disk-direct", DIRECT_THREAD_COUNT);
     private final Executor readers = createPool("cache-read", COPY_THREAD_COUNT);
     private final Executor droppers = createPool("cache-drop", 2);
     private final Executor releasers = createPool("disk-release", RELEASE_THREAD_COUNT);
@@ -149,12 +151,35 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
 
     @Override
     public void write(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
-        Call<Boolean> copy = createAction(
-                segmentId,
-                offset == 0 ? Mode.CREATE : Mode.WRITE,
-                file -> SlotCopier.writeSlots(file, offset, slots, allocator));
-        startCall(
+        startWrite(
                 writers,
+                segmentId,
+                offset,
+                slots,
+                file -> SlotCopier.writeSlots(file, offset, slots, allocator),
+                callback);
+    }
+
+    @Override
+    public void writeDirectly(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
+        FileAction write = unused -> {
+            try (NativeFile file = NativeFile.openDirect(directory.getSegmentPath(segmentId))) {
+                SlotCopier.writeAlignedCopy(file, offset, slots);
+            }
+        };
+        startWrite(directWriters, segmentId, offset, slots, write, callback);
+    }
+
+    private void startWrite(
+            Executor pool,
+            long segmentId,
+            int offset,
+            List<Payload> slots,
+            FileAction write,
+            Callback<Boolean> callback) {
+        Call<Boolean> copy = createAction(segmentId, offset == 0 ? Mode.CREATE : Mode.WRITE, write);
+        startCall(
+                pool,
                 () -> {
                     try {
                         directory.checkIdentity();

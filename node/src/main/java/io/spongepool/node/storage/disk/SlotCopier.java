@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,22 @@ final class SlotCopier {
     private static final ByteBuffer PADDING = ByteBuffer.allocateDirect(DiskStore.BLOCK_BYTES);
 
     private SlotCopier() {}
+
+    /** Borrows {@code slots}, and writes them in one call from memory that is aligned for direct I/O. */
+    static void writeAlignedCopy(NativeFile file, int offset, List<Payload> slots) throws IOException {
+        int length = slots.stream()
+                .mapToInt(slot -> DiskStore.getSlotBytes(slot.length()))
+                .sum();
+        try (MemoryMapping copy = MemoryMapping.mapAnonymous(length, MemoryMapping.PAGE_BYTES)) {
+            int position = 0;
+            for (Payload slot : slots) {
+                ByteBuf source = BufferPayload.unwrap(slot);
+                source.getBytes(source.readerIndex(), copy.slice(position, slot.length()));
+                position += DiskStore.getSlotBytes(slot.length());
+            }
+            file.writeFully(List.of(copy.slice(0, length)), offset);
+        }
+    }
 
     /** Borrows {@code slots}. */
     static void writeSlots(NativeFile file, int offset, List<Payload> slots, ByteBufAllocator allocator)

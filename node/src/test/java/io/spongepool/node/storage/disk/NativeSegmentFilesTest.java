@@ -101,6 +101,29 @@ class NativeSegmentFilesTest {
         await().atMost(TIMEOUT).until(() -> listSegments(root).isEmpty());
     }
 
+    @Test
+    void writesDirectlyWithoutPageCache() throws IOException {
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        List<byte[]> contents = IntStream.of(1, MIB + 1, 4 * KIB, 100_003)
+                .mapToObj(length -> StoreDriver.createBytes(length, length))
+                .toList();
+
+        List<CompletableFuture<Long>> writes = contents.stream()
+                .map(content -> driver.<Long>startCall(callback -> store.writeDirectly(
+                        new BufferPayload(driver.allocator.directBuffer().writeBytes(content)), 1, callback)))
+                .toList();
+
+        writes.forEach(write -> assertThat(store.isCached(write.join())).isFalse());
+        assertThat(store.getUnwrittenBytes()).isZero();
+        for (int index = 0; index < contents.size(); index++) {
+            long address = writes.get(index).join();
+            byte[] expected = contents.get(index);
+            Payload actual = driver.<Payload>startCall(callback -> store.read(address, 0, expected.length, callback))
+                    .join();
+            assertThat(StoreDriver.consumePayload(actual)).isEqualTo(expected);
+        }
+    }
+
     /** The component counts are those of a chunk from the network, and of more than one system call accepts. */
     @Test
     void writesCompositeBuffersAndReadsManyCachedRangesAtOnce() throws IOException {
