@@ -73,7 +73,7 @@ The same kind of VM, in ms. Each change was timed by itself, but not alternately
 
 | Symptom | Wrong guess | Cause and change | Before | After |
 |---|---|---|---|---|
-| 1 GiB through 4,096 writers | Buffers and garbage collection | Grants ended at a tenth of the free space of an 8 GiB disk. Now half | 5,873, one task | 1,205 to 1,276 (local files: 1,215 to 1,519) |
+| 1 GiB through 4,096 writers | Buffers and garbage collection | Grants ended at a tenth of the free space of an 8 GiB disk. Half (0dc567f) was reverted: a tenth of a real disk is more than its dirty limit, and own files cannot move. The figures below were measured with half | 5,873, one task | 1,205 to 1,276 (local files: 1,215 to 1,519) |
 | 16 MiB on four disks (`shapes` 31001, without the large task) | Large tasks had used up the grants | One segment reached one disk's dirty limit. The first 16 MiB now span all directories | 72 to 82 | 10 to 14 |
 | 2 GiB from 4 threads; from 16 | | Writers waited for grants. The step now grows with the writers, up to four times | 343 to 391; 298 to 433 | 289 to 337; 291 to 333 |
 

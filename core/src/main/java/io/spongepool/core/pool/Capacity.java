@@ -20,8 +20,8 @@ public final class Capacity {
 
     private static final int SMALL_SPILL_RESERVE_DIVISOR = 32;
 
-    /** Tasks' files cannot leave a disk that fills up, so they get at most half of the space that is still free. */
-    private static final int TASK_SPACE_DIVISOR = 2;
+    /** Tasks' files cannot leave a disk that fills up, so they get at most a tenth of its free space. */
+    private static final int TASK_SPACE_DIVISOR = 10;
 
     private final NodeContext context;
     private final DiskStore disk;
