@@ -105,6 +105,10 @@ final class SlotWriter {
         return null;
     }
 
+    long getCopyingBytes() {
+        return copyingBytes;
+    }
+
     void setExternalBytes(long bytes) {
         externalBytes = bytes;
     }
