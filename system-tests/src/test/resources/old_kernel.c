@@ -33,6 +33,7 @@ __attribute__((constructor)) static void reject_new_system_calls(void) {
 }
 
 int open64(const char *path, int flags, int mode) {
+    if (flags & O_DIRECT) return fail_with_errno(EINVAL);
     return syscall(SYS_openat, AT_FDCWD, strcmp(path, "/proc/meminfo") ? path : MEMINFO_FILE, flags, mode);
 }
 

@@ -27,6 +27,7 @@ public final class NativeFile implements AutoCloseable {
     private static final int SEEK_DATA = 3;
     private static final int SEEK_HOLE = 4;
     private static final int ENXIO = 6;
+    private static final int O_DSYNC = 0x1000;
     private static final int EAGAIN = 11;
     private static final int EINVAL = 22;
     private static final int F_OFD_SETLK = 37;
@@ -75,9 +76,17 @@ public final class NativeFile implements AutoCloseable {
         return new NativeFile(path, O_RDONLY);
     }
 
-    /** Opens an existing file for I/O that bypasses the page cache. */
+    /** Opens an existing file for writes that bypass the page cache, or are synchronous where they cannot. */
     public static NativeFile openDirect(Path path) throws IOException {
-        return new NativeFile(path, O_RDWR | O_DIRECT);
+        try {
+            return new NativeFile(path, O_RDWR | O_DIRECT);
+        } catch (ErrnoException e) {
+            // tmpfs before Linux 6.6 and ZFS before 0.8 reject O_DIRECT.
+            if (e.getErrno() == EINVAL) {
+                return new NativeFile(path, O_RDWR | O_DSYNC);
+            }
+            throw e;
+        }
     }
 
     /**

@@ -115,10 +115,7 @@ final class DiskDirectory {
         checkIdentity();
         Path file = getSegmentPath(DiskAddress.SEGMENT_ID_BOUND);
         NativeFile.openOrCreate(file).close();
-        // tmpfs has no page cache to bypass, and rejects O_DIRECT before Linux 6.6.
-        NativeFile opened = direct && !requireNonNull(disk).fileStore().type().equals("tmpfs")
-                ? NativeFile.openDirect(file)
-                : NativeFile.open(file);
+        NativeFile opened = direct ? NativeFile.openDirect(file) : NativeFile.open(file);
         try {
             Files.deleteIfExists(file);
         } catch (IOException e) {

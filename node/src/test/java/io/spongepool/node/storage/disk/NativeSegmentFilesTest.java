@@ -219,10 +219,11 @@ class NativeSegmentFilesTest {
             assertThat(findEvictedSlots(chunks)).hasSize(8);
         });
 
-        // The window is an eighth of the budget.
+        // The window is an eighth of the budget. The read returns before the rest of it is loaded.
         driver.verifyChunks(store, chunks.subList(0, 1));
-        assertThat(chunks.stream().skip(1).map(chunk -> store.isCached(chunk.address())))
-                .containsExactly(true, true, true, false, false, false, false);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(chunks.stream().skip(1).map(chunk -> store.isCached(chunk.address())))
+                        .containsExactly(true, true, true, false, false, false, false));
         driver.verifyChunks(store, chunks);
     }
 
