@@ -137,4 +137,4 @@ disk, and so two thirds of the difference. The simulator still has no CPU cost a
 
 One run each on the VM: 31.8 s without a fault, 43.0 s after a kill and 44.3 s with a pause, so 1.35 and 1.39 times. The longest
 calls took 1.2, 2.6 and 1.8 s. At this size one lender is a fifteenth of the disks and up to 30% of the idle memory, and the disk
-reads triple. The goal of 1.1 times assumes 50 workers.
+reads triple. The goal of 1.1 times assumes 50 workers. Repair took 56 s against a goal of 30, with a longest call of 6.6 s.
