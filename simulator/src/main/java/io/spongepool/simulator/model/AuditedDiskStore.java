@@ -67,10 +67,6 @@ final class AuditedDiskStore implements DiskStore {
         Violation.check(evictedAddresses.add(address), "Accounting: slot {0} is evicted twice", address);
         node.lastEvictionNanos = node.queue.getNanos();
         store.evict(address, urgent, () -> {
-            // A reclaim starts no eviction if those in progress already cover its excess.
-            if (lentAddresses.contains(address)) {
-                node.lastEvictionNanos = node.queue.getNanos();
-            }
             setLent(address, false);
             onComplete.run();
         });
