@@ -51,7 +51,7 @@ buffered writes whenever reads take over 75 ms. One writer beside one reader of 
 | One waiting call of 0.75; 1; 1.5; 3.5 MiB | 5.7; 5.9; 6.8; 6.7 | 7.6; 7.5; 6.7; 6.7 |
 | `O_DIRECT`, 3.5 MiB | 11.0 | 3.3 |
 
-A shared disk therefore gets one waiting call for each turn. `O_DIRECT` was not built: it cannot write pages that are already
+A shared disk therefore gets one waiting call for each turn. `O_DIRECT` was not built at first: it cannot write pages that are already
 dirty, would hold extents in the node's own memory until they are written, and evades the host's protection of readers. That
 puts the limit of `busy-peak` near 55 s, or 3.5x. It took 82.8 s with the waiting calls and the first cost-based placement, and
 66.8 s once short extents waited one turn for more bytes and tasks were served in order. These were not timed apart. A later run took 66.3 s.
@@ -125,3 +125,54 @@ cb174c9. Neither build got a process killed: emulated tasks write and grow too s
 A reclaim's writes get eight times the reads' time and turns of 2 s. `reclaim-small`, variant `all-busy`, returned all memory in
 26.9 and 25.7 s, against 133 s, and the kernel then counted 12.5 MiB. The scenario rejected both runs, because the lenders held
 0.88 and 0.67 GB and not the required 0.9 GB: today's placement keeps more on the owners. The time depends on the unwritten bytes.
+A later run took 34 s. Its limit was applied after 229 ms, and the first chunk left after 510 ms.
+
+## Real nodes under the multi-generation LRU
+
+`system-tests/src/test/qemu/sudden-growth` runs a lender on Debian's 6.12 with XFS and 4 GiB, and the owner outside the guest. While
+a task writes, a native process takes all but 32 MiB, three times. One run each, with e8b69d9 unless stated.
+
+| Disk (MB/s) | Limit | Lent; unwritten (MiB) | Growth (MiB/s) | Result |
+|---|---|---|---|---|
+| 150 | cgroup v2 | 543 to 920; 3 to 7 | 231, 640, 1,053 | No kill; 4.5 GiB verified |
+| 40 | cgroup v2 | 72 to 136; 5 to 11 | 199, 1,691, 1,672 | No kill; 9.2 GiB verified |
+| 40 | Machine | 504; 6 | 208 | The process survived. The script then timed out before the second growth |
+| 5 | Each | | | No growth: the script never saw 64 MiB lent |
+| 5, cb174c9 | cgroup v2 | 293; 217 | | The node and the process killed |
+
+Not explained: the timeouts, and a budget of 10 to 12 MiB at both 40 and 150 MB/s, where the formula gives about 37 and 140. In
+another run at 40 MB/s, which also stalled after its first growth, the guest's JVM crashed in compiled code after 11 minutes. The
+emulator is suspected.
+
+## Direct writes
+
+A block trace of `busy-peak` showed every disk at 5 to 6 MiB/s while it got buffered writes. A node's own chunks for its disk tier
+are safe in staging, so they can wait for a turn and be written with `O_DIRECT`. One run each; local files take 194.4 s.
+
+| Variant | Slowest; mean (s) | Seeks |
+|---|---|---|
+| Buffered | 69.2; 49.6 | 17,600 |
+| Direct, unless another job has written lately | 65.6; 47.5 | 17,200 |
+| Direct, unless another job syncs now | 62.2; 44.2 | 16,000 |
+| **And written slots no longer queued for write-back** | 58.8; 42.7 | 13,100 |
+| And three quarters of staging, outside the release budget | 54.9; 42.4 | 12,800 |
+| And turns of 500 ms | 62.4; 47.5 | 17,700 |
+
+The first gate stayed closed for 28 s, probably because tasks' own files count as another writer. The wider window was not kept: it
+did not change the mean, and leaves little staging to other tasks. With the kept variant, other jobs lost 468 s of disk time
+against 513 s, and 877 s beside local files. `scan-peak` went from 77.7 to 62.5 s, and `busy-disk-small` from 12.9 to 13.0 s.
+Lent memory is page cache, so its write-back is still throttled. Two more runs of each, alternately: buffered 68.6 and
+68.9 s, the kept variant 57.9 and 58.5 s.
+
+At `peak`, disks write 12 to 14 of 15 MiB/s until the last writes end. An owner's disk is partly idle during its merge, and the
+last merge takes 7 s, of which the link needs 6.3.
+
+## Other jobs' syncs, discard and old kernels
+
+- An `fsync` on the testbed is three requests in sequence. With one piece of 7 ms in the device, and not two of 256 KiB, its median
+  at `peak` fell from 76 to 59 ms, and the slowest tasks went from 35.6 to 37.8 s. One run each.
+- A buffered write of 500 MiB on a filling lender still takes 1.1 s against 0.11 s, all of it on the core.
+- With `discard`, and a reader and a writer on two disks throttled to 15 MiB/s, 6 GiB were freed in 0.4 s on ext4, and in 3.7 s
+  without a journal. Those disks do not seek, and the earlier 102 s were not reproduced with the old code.
+- Without `MemAvailable`, the available memory was read as 0. The other fallbacks for Linux 3.10 worked in `OldKernelTest`. No native
+  library needs a symbol newer than glibc 2.17.
