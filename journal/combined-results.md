@@ -41,4 +41,9 @@ seek; neither cb174c9 nor local files were timed at that width.
 - `reclaim-small` no longer filled its lenders, because more bytes stay on the owners' disks. Its tasks grew from 450 to
   680 MB. Those of `reclaim` grew in proportion, without a run.
 - Simulator seed 51647, one of 3,000, reports P3. Two seconds after a lend limit of 29 chunks was restored, the lender had 30
-  in its page cache and had evicted none. The reclaim before it had nothing to return. The cause is not known.
+  in its page cache and had evicted none. The reclaim before it had nothing to return. See [pool-memory.md](pool-memory.md).
+
+## With direct writes and C1
+
+59954fa and cb174c9 ran alternately on 32 cores; seconds of the slowest tasks. `peak` took 36.3, 39.6 and 34.8 against 46.2, 51.2
+and 45.6. 59954fa took 16.4, 18.1 and 15.6 for `peak-text`; 9.6, 9.6 and 9.4 for `herd`; and 61.0, 59.9 and 60.1 for `busy-peak`.

@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2154
 # The guest's init process. See sudden-growth, which sets directory, launcher and cgroup_limit.
 mount -t proc proc /proc
 mount -t sysfs sys /sys
