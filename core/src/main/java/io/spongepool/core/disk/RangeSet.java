@@ -80,10 +80,15 @@ final class RangeSet {
 
     /** Empties the set, and returns its ranges in ascending order. */
     List<Range> takeRanges() {
-        List<Range> ranges = new ArrayList<>(endsByOffset.size());
-        endsByOffset.forEach((offset, end) -> ranges.add(new Range(offset, end - offset)));
+        List<Range> ranges = listRanges();
         endsByOffset.clear();
         byteCount = 0;
+        return ranges;
+    }
+
+    List<Range> listRanges() {
+        List<Range> ranges = new ArrayList<>(endsByOffset.size());
+        endsByOffset.forEach((offset, end) -> ranges.add(new Range(offset, end - offset)));
         return ranges;
     }
 }

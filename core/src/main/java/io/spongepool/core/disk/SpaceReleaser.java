@@ -91,8 +91,7 @@ final class SpaceReleaser {
             return;
         }
         segment.freedPoolBytes = 0;
-        List<Range> ranges = segment.freedRanges.takeRanges();
-        ranges.forEach(segment.freedRanges::add);
+        List<Range> ranges = segment.freedRanges.listRanges();
         volume.drops.<Map<Range, Integer>>runCall(
                 callback -> volume.files.drop(segment.id, ranges, callback),
                 Callback.of(

@@ -16,7 +16,6 @@ public final class CachedPageReader {
     private static final int RWF_NOWAIT = 8;
     private static final int F_SETFL = 4;
     private static final int O_NOATIME = 0x40000;
-    private static final int EAGAIN = 11;
 
     /** A {@code cachestat_range} or an {@code iovec} precedes the five counters of {@code cachestat}. */
     private static final int COUNTERS_OFFSET = 2 * Long.BYTES;
@@ -53,7 +52,7 @@ public final class CachedPageReader {
             arguments.bytes.putLong(0, targetAddress);
             result = Libc.syscall(SYS_PREADV2, descriptor, arguments.address, 1, offset, 0, RWF_NOWAIT);
         }
-        supported = result >= 0 || Native.getLastError() == EAGAIN;
+        supported = result >= 0 || Native.getLastError() == NativeFile.EAGAIN;
         return result == length;
     }
 }

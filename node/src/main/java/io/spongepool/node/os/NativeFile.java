@@ -28,7 +28,7 @@ public final class NativeFile implements AutoCloseable {
     private static final int SEEK_HOLE = 4;
     private static final int ENXIO = 6;
     private static final int O_DSYNC = 0x1000;
-    private static final int EAGAIN = 11;
+    static final int EAGAIN = 11;
     private static final int EINVAL = 22;
     private static final int F_OFD_SETLK = 37;
     private static final int LOCK_EX_NB = 6;
