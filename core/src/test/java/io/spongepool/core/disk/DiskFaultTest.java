@@ -270,6 +270,22 @@ class DiskFaultTest extends StoreTestBase {
     }
 
     @Test
+    void countsWriteInProgressOnceAgainstFreeSpace() {
+        disk.sizeBytes = 100 * MIB;
+        startStore(disk);
+        writeSlots(1, MIB, 1);
+        disk.blockCalls("write");
+        writeSlots(1, MIB, 1);
+        // The file system allocates the range before the call returns.
+        disk.segmentLengths.replaceAll((segmentId, length) -> length + MIB);
+
+        clock.runForMillis(3000);
+
+        assertThat(store.getAvailableBytes()).isEqualTo(98 * MIB);
+        disk.unblockCalls("write");
+    }
+
+    @Test
     void keepsSlotUntilItsReadEnds() {
         startStore(disk);
         List<Long> addresses = writeSlots(1, MIB, 1);
