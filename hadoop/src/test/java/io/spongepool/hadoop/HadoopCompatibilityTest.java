@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.spongepool.adapter.MavenArtifacts;
 import io.spongepool.adapter.SpillCounter;
 import io.spongepool.client.testing.TestJdks;
+import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,12 +26,20 @@ import org.apache.hadoop.util.ClassUtil;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The matrix of docs/compatibility.md. YARN, the job client and all containers run on the row's Hadoop and Java. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class HadoopCompatibilityTest {
     private static final String SERVICE_FAILURE = "Cannot report containers";
+
+    @Parameter
+    boolean shortCircuit;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -74,8 +83,8 @@ class HadoopCompatibilityTest {
         jars.add(ClassUtil.findContainingJar(WordCount.class));
         Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 16_000, 12_000, 1500, 1500, 1500);
         Path output = directory.resolve("output");
-        try (LocalCluster cluster = Fixtures.enableSmallGrants(Fixtures.configureCluster(directory))
-                        .start();
+        ClusterBuilder builder = Fixtures.configureCluster(directory);
+        try (LocalCluster cluster = (shortCircuit ? Fixtures.enableSmallGrants(builder) : builder).start();
                 YarnCluster yarn = new YarnCluster(
                         directory.resolve("yarn"), javaHome, copyResources() + ":" + String.join(":", jars))) {
             yarn.startDaemons(List.of(cluster.getNode(0).getSocket()), "-Dyarn.nodemanager.resource.memory-mb=4096");
@@ -99,8 +108,8 @@ class HadoopCompatibilityTest {
                     .isGreaterThan(job.getCounter("Map output materialized bytes") * 3 / 2);
             assertThat(job.getCounter(SpillCounter.REMOTE_MEMORY_BYTES)).isPositive();
             Fixtures.waitUntilEmpty(cluster);
-            assertThat(cluster.getNode(0).getMetric("SHORT_CIRCUIT_BYTES_TOTAL"))
-                    .isPositive();
+            assertThat(cluster.getNode(0).getMetric("SHORT_CIRCUIT_BYTES_TOTAL") > 0)
+                    .isEqualTo(shortCircuit);
             verifyService(cluster, yarn);
         }
     }

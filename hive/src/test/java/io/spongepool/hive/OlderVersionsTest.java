@@ -28,11 +28,18 @@ class OlderVersionsTest extends AbstractYarnTest {
 
     @ParameterizedTest
     @CsvSource({
-        "3.1.3, hive-metastore, 0.9.1, 3.1.0, com.google.guava:guava:19.0",
-        "4.0.1, hive-standalone-metastore-server, 0.10.4, 3.3.6, com.google.protobuf:protobuf-java:3.24.4"
+        "3.1.3, hive-metastore, 0.9.1, 3.1.0, com.google.guava:guava:19.0, false",
+        "3.1.3, hive-metastore, 0.9.1, 3.1.0, com.google.guava:guava:19.0, true",
+        "4.0.1, hive-standalone-metastore-server, 0.10.4, 3.3.6, com.google.protobuf:protobuf-java:3.24.4, false",
+        "4.0.1, hive-standalone-metastore-server, 0.10.4, 3.3.6, com.google.protobuf:protobuf-java:3.24.4, true"
     })
     void spillsOnJava8(
-            String hiveVersion, String metastore, String tezVersion, String hadoopVersion, String newerLibrary)
+            String hiveVersion,
+            String metastore,
+            String tezVersion,
+            String hadoopVersion,
+            String newerLibrary,
+            boolean shortCircuit)
             throws Exception {
         Path javaHome = TestJdks.getHome(8);
         List<String> classPath = resolveClassPath(
@@ -42,7 +49,7 @@ class OlderVersionsTest extends AbstractYarnTest {
                 "org.apache.tez:tez-mapreduce:" + tezVersion,
                 "org.apache.hive:hive-exec:" + hiveVersion,
                 "org.apache.hive:" + metastore + ":" + hiveVersion);
-        pool = Fixtures.enableSmallGrants(configurePool()).start();
+        pool = (shortCircuit ? Fixtures.enableSmallGrants(configurePool()) : configurePool()).start();
         Path yarnDirectory = directory.resolve("yarn");
         yarn = new TezCluster(
                 new YarnCluster(yarnDirectory, javaHome, String.join(":", classPath)),
@@ -75,7 +82,7 @@ class OlderVersionsTest extends AbstractYarnTest {
         assertThat(yarn.findLogLines("Spongepool could not")).isEmpty();
         // Each of the three queries on Tez spills the table twice, and each of the four spills 90% of its rows.
         assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isGreaterThan(ROW_COUNT * Words.WORD_BYTES * 96 / 10);
-        assertThat(getOwner().getMetric("SHORT_CIRCUIT_BYTES_TOTAL")).isPositive();
+        assertThat(getOwner().getMetric("SHORT_CIRCUIT_BYTES_TOTAL") > 0).isEqualTo(shortCircuit);
         Fixtures.waitUntilEmpty(pool);
     }
 

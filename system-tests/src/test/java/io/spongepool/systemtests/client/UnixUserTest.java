@@ -88,19 +88,17 @@ class UnixUserTest {
             // Read-ahead may still be setting up a segment, which only its secret name protects until then.
             await().untilAsserted(() ->
                     assertThat(node.getMemoryDirectory().resolve("transfer")).isEmptyDirectory());
+            // A running node may rename a temporary file between its listing and its read.
+            Commands.runCommand("bash", "-c", "kill -STOP " + processes.get(0).pid());
             for (Path root : List.of(node.getMemoryDirectory(), node.getDiskDirectory(), directory.resolve("tls"))) {
                 try (Stream<Path> paths = Files.walk(root)) {
-                    assertThat(paths.toList()).hasSizeGreaterThan(1).allSatisfy(path -> {
-                        String output = runCommand(SECOND_USER_ID, "head", "-c1", path);
-                        // The node renames its temporary files at any time.
-                        assertThat(output)
-                                .containsPattern(
-                                        path.toString().endsWith(".new")
-                                                ? "Permission denied|No such file"
-                                                : "Permission denied");
-                    });
+                    assertThat(paths.toList())
+                            .hasSizeGreaterThan(1)
+                            .allSatisfy(path -> assertThat(runCommand(SECOND_USER_ID, "head", "-c1", path))
+                                    .contains("Permission denied"));
                 }
             }
+            Commands.runCommand("bash", "-c", "kill -CONT " + processes.get(0).pid());
             assertThat(TaskProcess.finishTask(startTask(SECOND_USER_ID, node, "hold")))
                     .endsWith("succeeded");
             assertThat(TaskProcess.finishTask(startTask(SECOND_USER_ID, node, "reclaim")))

@@ -222,6 +222,7 @@ class NativeSegmentFilesTest {
         // The window is an eighth of the budget. The read returns before the rest of it is loaded.
         driver.verifyChunks(store, chunks.subList(0, 1));
         await().atMost(TIMEOUT)
+                .during(Duration.ofMillis(200))
                 .untilAsserted(() -> assertThat(chunks.stream().skip(1).map(chunk -> store.isCached(chunk.address())))
                         .containsExactly(true, true, true, false, false, false, false));
         driver.verifyChunks(store, chunks);
