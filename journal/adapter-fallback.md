@@ -85,3 +85,16 @@ documented set-up uses that, and the version matrix runs with a framework archiv
 
 A recovering NodeManager announces running containers as it does new ones. The service keeps an empty file for each
 container in the recovery directory that YARN gives it, and reserves memory only when it creates that file.
+
+## The last attempt and the tested versions
+
+The attempt limit is `mapreduce.map.maxattempts` or `mapreduce.reduce.maxattempts`, the session's
+`tez.am.task.max.failed.attempts`, `spark.task.maxFailures`, or for a barrier stage `spark.stage.maxConsecutiveAttempts`.
+An attempt that loses data blames no other task for a fetch failure.
+
+In Spark, after an attempt has lost data, no later row reaches a cache, a
+shuffle, a checkpoint, a file, a state store or the action's function, even if job code catches the exception. This check
+costs about 1.3 ns a row. A plugin's shuffle writer with its own iterator is checked only when it commits and when it returns.
+The agent cannot stop what job code itself writes to other systems before that point.
+
+The Hive tests run on Hadoop 3.1.0, 3.3.6 and 3.4.3, the Pig tests on Hadoop 3.4.3, and the Spark tests cover Scala 2.12 and 2.13.

@@ -25,3 +25,16 @@ handshake, and no queued message. A server that accepts and never answers delays
 Connections switched from TLS to hand-written AES-GCM records after the handshake ([peer-data-path.md](peer-data-path.md)).
 At 1,000 nodes its key exchange failed 132 connections, it had no forward secrecy within a connection, and its gain was
 within the noise. It is removed; a1537e9 added it.
+
+## Dialing and duplicates in detail
+
+- **Dialing.** A node tries every IP address of the host name, then those from introductions and lookups, 250 ms apart,
+  or 2 s while a handshake is in progress. Messages go only to a connection whose `HELLO` has the dialed address; any
+  other node gets a `GOODBYE`. Requests to a tracker may also go to the node to which a seed's name resolves, so a seed may
+  be listed under another name than it advertises.
+- **Reachability.** A node without an inbound connection in 60 s sends a dial request to a random connected peer. A failure
+  is a health problem until a retry, every 4 s, succeeds.
+- **Duplicates.** If a second process claims an address, its messages are dropped while the first gets a `PROBE`. Without
+  an answer in 5 s, the second takes over. Otherwise it gets an address conflict and advertises its IP address instead,
+  which is also its automatic `machine.id`. It keeps that address for as long as `memory.directory` exists. A node of
+  version 1 cannot change its address, so its counterpart does.

@@ -66,3 +66,48 @@ VM with 8 cores, warm rounds; the nodes differ too:
 The last column was a loss. Alternating on the same new nodes, at a slower time of that VM, it took 5.3 to 6.0 s with the old client,
 7.5 and 7.8 s with whole calls, and 5.2 to 6.1 s once calls of up to 8 KiB kept the old rule. **10,000 runs still miss the goal**: they are
 250,000 requests and 130,000 gets.
+
+## Bounds in detail
+
+All sessions of a JVM share one limit for their off-heap buffers, shared memory included: **64 MiB**, or two thirds of the
+heap size if that is less. `-Dspongepool.client.memory.mib` sets it, from 8 to 512. Each class loader that loads the client
+has its own. Streams share the limit, so reads get slower with over 4,096 open at once, and fetch bytes twice with over 16,000.
+
+Buffers that are not in shared memory count toward `-XX:MaxDirectMemorySize`. Unused ones are freed after 2 s. Java 24 and later
+then print one warning, unless the JVM has `--sun-misc-unsafe-memory-access=allow`.
+
+On the heap, the client takes 1 MiB for each GiB in the task's own files, and up to 128 KiB for each stream, within 64 MiB or an
+eighth of the heap. A session has two daemon threads and two descriptors, and about 40 more descriptors at 4 GiB of its own files.
+
+For a second after a refusal, or until a file is deleted, the session's other streams overflow too.
+The client may write to `overflow` from its own thread, and neither flushes nor closes it.
+
+`close()` of a file under 1 MiB usually does not wait for the node. The client keeps those bytes until the node has them, and for good if
+the node refuses them. Such bytes take at most a sixteenth of the memory limit. Call `sync()` first to wait.
+
+A session beyond a limit keeps its initial grant. The first call that needs the node fails, or overflows. The initial grant is
+smaller on a worker with little memory or disk space, and the pages of own files are charged to the task's cgroup.
+
+All connections share `client-buffer.size`.
+
+| Part | Holds | When it is used up |
+|---|---|---|
+| 3/4 | Segments | `CREATE_SEGMENT` is refused. That also happens if segments have a quarter of the tmpfs, or if its free space is under `staging.size` plus 64 MiB (at most half its size) |
+| 1/8 | Bodies of appends that wait for staging | The node stops reading the connection at the next such append, and sends heartbeats |
+| 1/8 | Replies that the client has not taken | Further reads of that kind wait |
+
+A connection gets more of a part only while it holds less than is free, so busy connections have equal shares and leave
+one for the next. A client that stalls for 2 s with a half-sent append or untaken replies, while another waits that holds
+nothing, is disconnected and reattaches later. That spares processes that the node cannot see, whose sessions would end.
+
+The parts can be exceeded by one request each, and appends by one more for each of the node's 8 threads. Besides that, a
+connection takes up to 512 KiB of kernel buffers and about 200 bytes for each unanswered request.
+
+A client of version 2 gets no heartbeats, so it fails if the node cannot take any of its appends for 60 s.
+
+## Tasks' own files on the node's side
+
+The grant file leaves out failed and full disks, and those over `disk.max-lend-percent` while others remain.
+After 5 s without a
+write, the node unlinks the files of unknown sessions, which does not harm a live task. It calls `fdatasync` on a segment that has had no
+write for 28 s, and after a failure leaves that disk out for at least 10 minutes.

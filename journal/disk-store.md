@@ -56,3 +56,36 @@ takes the larger share.
 
 In simulator seed 129212 an owner refused an append with room for two chunks on its disk. Writes that were queued behind a failed one
 had never counted as occupied, but were subtracted when their holes were punched. The free space stayed too low by that much.
+
+## The resulting behavior in detail
+
+Each large local file, and each session on a holder, has its own files. A file that is deleted before it is written costs the
+disk nothing.
+
+One `DeviceScheduler` for each disk, in `core` over the system calls of `SegmentFiles`, gives one extent at a time a turn of
+250 ms, so a hard disk seeks rarely.
+
+| Question | Rule |
+|---|---|
+| Which extent | Writes that something waits for share the time equally with reads, and 8 to 1 during a reclaim. Long and old ones go first. Idle time goes to the other unwritten chunks, and then to reading ahead |
+| How deep a queue | Two pieces of 7 ms, so that another job's request waits for little. Beside other long transfers, the whole turn |
+| How | Through the page cache. On a busy disk the node's own disk-tier chunks use direct I/O, which the kernel does not throttle, unless another job syncs files |
+| How fast | At 90% of the disk's rate while another job syncs files |
+
+Deletes and drops run beside the turns. The store checks that evicted pages have left the cache, and repeats the drop.
+
+The test write shows whether
+`sync_file_range` reaches the device; if not, as on overlayfs, the node uses `fdatasync`.
+
+| Subject | Behavior |
+|---|---|
+| Lack of descriptors or memory | The call is repeated for up to 30 s. Open segments take at most a quarter of the descriptor limit, and at most 4,096 |
+| A failed read | It frees nothing. A held chunk leaves the inventory, and stays until it is readable or its owner has repaired it |
+| A failed write | It is retried in another directory. The directory is skipped until a test write succeeds, tried every 5 s, or twice a second if it was full |
+| A failed directory's unwritten chunks | They stay in the page cache while the kernel allows. Owners repair held ones, and the node moves its own to another directory or to other nodes |
+| A failed write-back | For the next 10 minutes and 1 GiB, a write counts only once it is on the device. A full thin volume can pass a test write |
+| Blocked I/O | When no write has completed for 30 s, the pending writes fail; the same holds separately for reads. Their buffers and ranges stay allocated until the system calls return, and the test writes start only then. A pause of the node counts as 1 s |
+| Space | Near a limit, segments are closed early, because XFS allocates ahead in open ones. On btrfs and ZFS, which report written bytes as free until a commit, the last 70 s of writes do not count as a rise in free space |
+| Write rate | Unless `disk.write-rate` is set, a probe of at most 0.85 s or 256 MiB measures each disk after start-up. Each second of saturated writes, the kernel's included, refines the estimate. The probe repeats after 10 minutes without one |
+| Other jobs | A disk is contended once they use 25% of its time or of its write rate, until they use under 10%. The node's disks count as contended when half of them are. This needs a block device, so it is not detected on overlayfs or ZFS |
+| Several directories on one file system | They share its space, its reserve and its rate |

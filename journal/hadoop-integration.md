@@ -52,3 +52,19 @@ disables the wildcard, so the manual gives the jar one. TeraSort runs that way w
 
 The first `hadoop` scenario kept map output on an unlimited disk. The RAM-disk run has no memory limit and could keep that
 output in the page cache, and the other two could not. Map output is now on tmpfs for all three.
+
+## Files that stay on local disk
+
+| Data | Reason |
+|---|---|
+| A map's final output and its index (`file.out`, `file.out.index`) | The NodeManager serves them after the task has ended |
+| The only spill of a map whose output fits `mapreduce.task.io.sort.mb` | Hadoop renames it to `file.out` |
+| Spill indexes beyond `mapreduce.task.index.cache.limit.bytes` | 24 bytes per partition and spill |
+| `MarkableIterator` values beyond `mapreduce.reduce.markreset.buffer.percent` | Hadoop has no plug-in point for them |
+| Files that job code writes itself | For Pig's bags, see Pig |
+
+The service reads `spongepool.socket` from `yarn-site.xml`. An absent or stalled node never delays a container. With
+NodeManager recovery, containers that survive a restart reserve no memory again.
+
+`mapreduce.task.local-fs.write-limit.bytes` excludes the bytes in Spongepool. Bag classes that users derive from Pig's stay
+on local disk because they may open their files by path.

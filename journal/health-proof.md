@@ -96,3 +96,14 @@ heard of, and all of whose reachable holders use protocol 1: no node that can be
 Every simulator seed now runs checks beside its faults (`HealthObserver`).
 Its first 4,000 seeds had ten violations, all from flipped bits that no read had found yet. No check can know of those, so
 they are exempt.
+
+## The resulting rules in detail
+
+| Another node | The command waits |
+|---|---|
+| Is silent, and a holder has its chunks | Until it answers, or its leases expire |
+| Is down | Until it returns or is dismissed, unless no other node holds its chunks |
+| Runs release 0.1.0, or cannot be reached from this node | Until it has reported no degraded stripe for 20 s, or for 7 s if it has no session |
+
+A new tracker first collects reports for 6 s, or for 35 s if it is alone or some node cannot be asked. Trackers of 0.1.0 forget
+silent nodes, so the check waits until a seed is upgraded.

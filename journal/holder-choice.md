@@ -103,3 +103,21 @@ on 25 machines. Two such clusters ran at once and swapped builds after each run.
 
 A first comparison on one overloaded machine (34 and 33 s for `herd`) was abandoned. The simulated peak of 500 machines
 had a speedup of 2.43 before and 2.44 after, with 90 and 84 peers a node.
+
+## The resulting rules in detail
+
+Nodes report their capacity to every seed node, which acts as a **tracker**, and fetch random samples. A tracker stores
+only the list of members, and owners continue on cached samples without trackers. Samples are only hints:
+
+- An owner places among a **working set** of 48 holders, from its own rack if possible. It replaces those without room,
+  and those of whose memory it uses a sixteenth if emptier ones exist. Of those with about the least
+  congested disks, it draws two weighted by the bytes that they can take without waiting, and takes the one with the
+  shorter queue, then the emptier one. A disk tier counts as more congested. It avoids disks that their own node's tasks
+  or a reclaim need.
+- The holder answers each put with stored, busy or full. Every reply carries its current load and a **window**, the
+  owner's share of the holder's inbound buffer and link.
+- A request that is overdue triggers a probe. If the probe is overdue too, the holder is slow: puts are repeated
+  elsewhere and reads are rebuilt from parity. If it is answered, the request is only waiting for a disk.
+
+The owner asks every member directly if no known holder has room, and refuses the append only if fewer than two machines have a
+free slot.

@@ -1,7 +1,7 @@
 # Faults of the host
 
 Ordinary conditions of real hosts lost data or stopped tasks while `/health` said `ok`. Each was reproduced on the first
-release with real processes in private network, mount and host name namespaces. [docs/hosts.md](../docs/hosts.md)
+release with real processes in private network, mount and host name namespaces. [docs/troubleshooting.md](../docs/troubleshooting.md)
 describes the result.
 
 ## A removed or full memory directory
@@ -80,3 +80,69 @@ runs. The lack of any connection is now a failure once there has been one.
 From JDK 24 on, Netty avoids `sun.misc.Unsafe` unless the JVM option allows it, and the node's buffers need it. Shipping
 unpacked native libraries would avoid the temporary directory, but a tarball may itself lie on a noexec mount, and
 `memfd_create` needs a native library to be called. So the node searches its own directories.
+
+## The resulting behavior in detail
+
+Every 15 s, and every 2 s after a failure, a node writes 64 KiB and reads them back in two ways. Two consecutive failures
+are a problem that names the cause.
+
+| Path | Covers |
+|---|---|
+| Through its own pipes, and then its socket | Both transports of tasks, the event loops, the buffers, staging and the room in the metadata log |
+| Through a connected peer, which stores the bytes in its staging | TLS, the path's MTU and that peer |
+
+The node's files are private, except those that tasks need. It sets their modes and removes their ACLs, whatever it
+inherits, and restores both within 2 s. If other users cannot enter the socket's directory, it reports that.
+
+The spills bypass placement, so they appear in no session or tier statistic and do not delay a drain. Each disk
+directory has its own check. A node without an inbound connection in 60 s also asks a peer to connect to it.
+
+### Names and addresses
+
+| Condition | What the node does |
+|---|---|
+| Its name does not resolve, or resolves wrongly, on other workers | They get its IP addresses from a seed and use the first that works. List the seeds by IP address if no name resolves |
+| `node.host` resolves to a loopback address on the worker itself | Listens on all addresses, unless the name is `localhost` |
+| Another live node has the same host name | The later one logs a warning and advertises its IP address, until its machine reboots. Other nodes repair any chunks that it held |
+| A firewall or `network.bind` keeps peers out | Reports the peer's error. Its own tasks go on, and it lends nothing |
+
+The peer protocol has the details.
+
+### The memory directory
+
+| Condition | What the node does |
+|---|---|
+| Its files are removed, as systemd-logind does at a user's logout | Writes go on. It rewrites the files from memory within about 250 ms; if it is killed before that, its sessions end. It also recreates its socket and pid file |
+| Another program fills the tmpfs | Moves the staging and log files that need to grow to a disk directory, reports that, and moves them back when there is room. They still survive a restart |
+| The same, on a node without a usable disk | Writes wait for 10 s and are then refused |
+
+### Disks
+
+Storage faults covers disks that fail, hang, become read-only or are not mounted.
+
+| Condition | What the node does |
+|---|---|
+| Directories share a btrfs file system or a ZFS pool | Counts its space once |
+| Partitions, logical volumes or encrypted volumes share a disk | Counts its rate once, and sees other jobs' I/O on any of them. A volume over several disks counts as a disk of its own |
+
+### Start-up
+
+A node runs on JDK 17, 21 and 25. The launcher selects the serial collector even if `JAVA_TOOL_OPTIONS` names another;
+`SPONGEPOOL_JAVA_OPTS` overrides it.
+
+Native libraries are unpacked to the first of these directories that is writable, has 8 MiB free and is not mounted
+`noexec`: `java.io.tmpdir`, `memory.directory`, the socket's directory, `/var/tmp` and `disk.directories`.
+
+### Storage faults
+
+A failed directory shows in `status` and takes no new chunks. The node tests it every 5 s, and uses it again once it works.
+
+| Fault | What the node does | What to do |
+|---|---|---|
+| A disk returns errors or becomes read-only | Fails the directory and closes its files there. It still reads what is readable | Unmount, repair and mount the disk. No restart is needed |
+| A disk is not mounted | Writes nothing to the file system below, and keeps its record of the chunks. It expects the mount points in `/etc/fstab`, and those seen since the machine booted | Mount it |
+| A directory is removed | Recreates it. The chunks in it are lost | Nothing |
+| A disk hangs | Fails the directory after 30 s, which delays calls and reclaims by as much. At start-up it waits at most 23 s | Reset the device or set it offline before you restart the node, because Linux cannot end a process with blocked I/O |
+| A disk is slow or full | Sends new chunks elsewhere | Nothing |
+| A held chunk is silently corrupt | Finds it at a read or a scrub, and counts it in `spongepool_corrupt_chunks_total`. Until then, its stripe has no redundancy | Check the machine's memory and disks |
+| The metadata log is corrupt at start-up | Keeps the log for diagnosis and starts empty, which ends its sessions | Check the machine's memory, and what else writes to `memory.directory` |

@@ -44,3 +44,16 @@ keys. Compaction runs on the core executor, so it pauses such an owner for at le
 appended. An incremental compaction was not tried.
 
 Jazzer ran 2.0 million inputs through the decoder and 0.5 million whole files without a finding.
+
+## Space in detail
+
+Both files are preallocated to at least twice the log's length, plus 256 KiB, plus 3/128 of `staging.size`. So deletes,
+compaction and the placement of all staged chunks work on a full tmpfs. If that much cannot be reserved, the node refuses
+new sessions, files and chunks, and goes on moving and freeing them. A file is limited to 2 GiB. An idle node's two files
+take 5.5 MiB together.
+
+An owner of 1.15 million chunks of one block each has a live heap of 280 MiB and log files of 240 MiB, and is ready 5 s
+after a restart. `MetadataScaleTest` (`-Plong`) measured this on a shared 32-core AMD EPYC VM. Each further block takes up to
+20 bytes of heap and of records, and a chunk of 1 MiB usually has eight blocks.
+
+Staging segments leave a sixteenth of the tmpfs, at most 64 MiB, for the log to grow into.

@@ -140,3 +140,65 @@ pages that an unlink would discard. Admission now counts freed pool memory until
 
 Seeds 111972 and 117833 then showed freed chunks that stayed cached for as long as their disk had failed. Their pages are now
 dropped without a hole.
+
+## The limit and the release budget in detail
+
+| Kind | Holds | When another process needs the memory |
+|---|---|---|
+| Page cache that is on disk | The node's own and lent chunks, in files in `disk.directories` | The kernel drops it at once |
+| Unwritten page cache | The same, until the disk has written them: at most 28 s unless it has a backlog | The process waits while the disk writes it |
+| Clean copies, in `MADV_FREE` memory | Second copies of chunks that are on their owner's disk | The kernel drops them at once |
+
+No case loses a chunk, however many machines need their memory at once. A dropped chunk is read from disk. Holders notice
+a drop within seconds, and owners learn of it at the next lease renewal, within 5 s more.
+
+Every chunk in memory therefore takes disk space, and a node without disks holds only clean copies. Lent chunks survive a
+restart of the node. `free` shows the pool as `buff/cache` and as available. `top` counts clean copies as the node's
+resident memory. They need Linux 4.12.
+
+Pool memory that is neither used nor reclaimed caches chunks of the disk tiers that are being read. While other jobs keep a
+disk busy, the node moves its pages to the kernel's active list, so that their scans do not push the pool out.
+
+### The pool limit
+
+Every 100 ms (2 s while the pool is empty), the node computes
+
+    limit = available memory - headroom - reservations - unused staging
+
+and caps it at `memory.size`. Above the limit it drops clean copies, then lent chunks, and then its own. The limit falls at
+once, and rises only to a level that has held for 5 s. The limit spares other jobs' page cache and keeps the node's
+figures true; safety does not depend on it. So it does no harm if the node cannot see a limit, as in a cgroup namespace.
+
+| Term | Value |
+|---|---|
+| Available memory | `MemAvailable`, which includes the pool. For the node's cgroup and each ancestor with a limit (`memory.limit_in_bytes` in v1, `memory.max` and `memory.high` in v2): the limit less the usage that is not page cache. The tightest result applies |
+| Headroom | `memory.headroom`. `auto` is 1/32 of the machine's memory or of that cgroup's limit, at most 4 GiB. Read-ahead, and chunks on their way to a disk tier, pass through it |
+| Reservations | The memory of each container that the YARN service has announced in the last 30 s. It is also subtracted from a cgroup that the container will not run in |
+
+### The release budget
+
+Unwritten bytes are the only memory that a node cannot give back at once. Its own and lent ones, and those that
+tasks write themselves, together stay below the
+smallest of:
+
+- the level at which the kernel starts to throttle writers: with default settings, 15% of the available memory;
+- what its disks write in `disk.backing-time` (50 s), at their current rate;
+- with the multi-generation LRU (Debian's 6.12, RHEL 9.4), which kills a process instead of making it wait: what its disks
+  write while a process takes the available memory at 4 GiB/s. Faster growth, or growth while the node is paused, can
+  still get a process killed there.
+
+For 5 minutes after another job has written to its disks, the node leaves 36 to 67% of the first level to such jobs.
+
+An idle disk writes all but one second's worth at once, and a busy one starts at half of the budget. At the budget, new
+chunks go to other nodes or wait for the disk. If the
+budget falls, because memory shrinks or other jobs slow the disks, three quarters of the disks' rate go to the excess and
+one quarter to new chunks.
+
+Tasks' own files always leave the node a quarter of the budget. Only the kernel limits them if the node has no seeds, or if its
+disks are faster than its link.
+
+So a lender with 48 GB available takes about 7 GB at the link's rate, and the rest at its disks' rate. A higher
+`vm.dirty_ratio` raises the first figure up to the second limit, for every process of the machine.
+
+In the test of sudden growth, the machines touch memory that they have never used at about 300 MiB/s, and former page cache at up to 3 GiB/s, so only
+the three with a full pool exceeded 1 GiB/s.

@@ -133,3 +133,36 @@ The checker does not judge these three results:
   eviction has priority on all disks at once. P4 permits this.
 
 The run did not cover a full cluster, two failures at once, corruption, or a reclaiming lender's own tasks.
+
+## What the simulator varies and checks
+
+| | |
+|---|---|
+| Cluster | 2 to 15 nodes, 1 to 3 nodes a machine, 1 to 3 racks, unequal pools, dirty limits, disks and rates |
+| Settings | Chunk size, stripe width, staging, working set, strict tier order, quotas, hints 1 or 10 s old |
+| Load | Pipelined appends, sequential and random reads, deletes and exits that race with them, tasks with and without a visible process |
+| Network | Up to 1% loss, reordering by up to 300 ms, duplicates up to 8 s late |
+| Process faults | Crash between events or between any two log appends or sends, pause, reboot, restart with an old or an empty disk |
+| Link faults | Two-way, one-way and partial partitions, a slow link |
+| Storage faults | Full, failing or contended disk, failed write-back, full tmpfs, full metadata log, bit flips |
+| On all machines at once | Memory pressure, in which the kernel drops clean pages before the node notices; disks that become 2 to 5 times slower |
+| Operations | Drain, a shrinking pool, and full or partial reclaim on some or all lenders with a fault during it |
+
+A safety phase injects up to four faults of up to 70 s, each after repair has finished. In 15% of the seeds two machines
+fail at once, with no wait for repair. A liveness phase follows, in which every task must read all its files and exit.
+
+| Promise | Check | Exempt |
+|---|---|---|
+| P1 | No read fails. At each commit: remote chunks have parity, on distinct machines. At each free: no committed copy is dropped. Repair and drain finish when the disks have space. | Explicit errors after several failures at once; tasks on a machine that lost its storage or was away for over 30 s |
+| P2 | Each read equals the appended bytes, apart from injected bit flips, which a verifying read must correct. | Bit flips on the task's own machine, which the client's checksums report |
+| P3 | No admission above the lend limit; eviction starts in 2 s; the memory is back in 120 s. | Admission and the 2 s, during a fault of the lender |
+| P4 | No refusal while the owner's disk, or those of two healthy machines, have space for two chunks. | Faults of the owner or a tracker; space freed in the last 10 s |
+| P5 | Each file is gone from every reachable node 60 s after its delete or its task's exit, while other tasks run. At the end every store is empty. | A fault of the owner restarts the 60 s |
+| P6 | Sessions reattach and replay. No slot is freed while the log names it. Each snapshot equals the records that it replaces. | As P1 |
+| P7 | No write starts while the unwritten bytes, which the kernel cannot drop, are at their limit. | |
+| Health | `status --wait-healthy` runs beside the faults, and does not pass once an owner has lacked redundancy for 5 s. In half of the seeds, some nodes ignore its requests, as release 0.1.0 does. | Owners that are down, or exempt from P1; bit flips that no read has found |
+| Accounting | After each event that changes a healthy node's storage, its staging and lent counters equal its stores, apart from the chunks of unanswered puts. No double free, use after release or double reply. At the end, no payload is leaked and every usage gauge is 0. | |
+
+`InterleavingTest` forces late deletes and puts, reconciliation during a commit, concurrent moves, and an owner crash at
+each of 100 consecutive log appends and sends. `ReleaseBudgetTest` fills the pools with as many unwritten bytes as the
+budget allows, and then reclaims them under load with a 30 s fault, or slows all disks down.

@@ -96,3 +96,68 @@ the disk. No constant was fitted to these six jobs.
 
 Running `report` on the logs of new stock runs, with the same caches, gave 22.9 s for Tez, 32.4 for Hive's join and 78.3 for Spark.
 The scenarios of Hadoop and Pig use the local job runner, which writes no history.
+
+## The resulting rules in detail
+
+| Input | Handling |
+|---|---|
+| MapReduce `.jhist`, binary or JSON, which Pig and Hive on MapReduce also write | One job. Files of Hadoop 0.23 and later are readable |
+| A Spark event log, or the files of a rolled one | One job for each application attempt. Checked with Spark 2.4, 3.5 and 4.3 |
+| Tez's `history.txt.*` (`tez.simple.history.logging.dir`), or the files under `tez.history.logging.proto-base-dir` | One job for each DAG, and so for each Hive query. The Timeline Server's store is not readable |
+| Spark's lz4, lzf, snappy and zstd; gzip | Recognized by content. Unpack a History Server's `.zip` first |
+| A log in progress, or a compacted one | Its ended tasks count, with a warning |
+| A truncated or corrupt log, or a gap in a rolled log | An error names it, and its readable tasks count. A binary or compressed file is readable up to the defect |
+| Several logs of one job | Only the most complete one counts |
+
+Only lz4 and gzip have checksums. In other files, corruption that leaves valid events goes unnoticed.
+A Spark application has failed if its exit code or its last job says so.
+
+### What the figures mean
+
+A `~` marks an estimate. Failed and killed task attempts count, because they load the disks too.
+
+| Figure | Source |
+|---|---|
+| Spilled, to Spongepool | The adapters' counters, which also give the bytes by tier and the time blocked. Spark logs them only if its driver has the agent too |
+| Spilled, Spark | Its `Disk Bytes Spilled`, or Spongepool's counter if that is larger. Spark's metric omits some spills |
+| Spilled, MapReduce and Tez on local disk | An estimate: the local bytes that an attempt both wrote and read back, without its final output. For an attempt that failed or fell back from Spongepool, all that it wrote. Under 1 MiB counts as 0. Pig's bags are missing |
+| Data skew, time skew | A task's input size or run time over the mean of its stage's other successful tasks, at most 1000. A map's size is its output. A job shows the skew of the task that spilled most |
+| Spill rate, worst hour | An estimate: each task's bytes are spread evenly over its run time. The worst hour is the 60 minutes with the most bytes |
+| Spilling tasks at once | Running tasks that spill at some point, counted for each second |
+| Space needed | The final spill sizes of those tasks, summed. It is an upper bound to compare with the cluster's idle memory |
+
+Sizes are after compression, and include bytes that merge passes write again.
+
+For five MapReduce jobs of 30 to 135 MiB and Tez's three examples, the estimate was within 1% of the bytes that the same job
+wrote to Spongepool.
+
+### The scenario
+
+The scenario is the worst hour, reduced to one machine and about 15 minutes. Sizes are divided by 100, and rates and times by 10.
+It has up to 16 of the workers, from the busiest to the idlest. Their largest tasks start at their real times, and each
+worker's other tasks become one task that repeats. A task counts whole if half of its run time, or 30 minutes of it, is in the
+hour. Each needs a heap of 192 MiB or more.
+
+Logs do not describe the hardware, so the file assumes 10 GiB of idle memory on each worker, the two rates above, and at least ten
+workers. Edit these keys first, because the result depends on them. The result is the speedup of
+spill time, not of whole jobs. There is none if every spill fits in `--page-cache`.
+
+### Speed
+
+Memory grows with the number of jobs and stages and with the length of the period, but not with the number of tasks.
+
+| Input | Time, s | CPU time, s | Resident memory, MiB | Also runs with a heap of |
+|---|---|---|---|---|
+| A night: 2,400 logs, 895,000 tasks, 4.1 GiB uncompressed | 6.5 to 7.5 | 43 to 49 | 420 to 450 | 96 MiB |
+| One log: 400,000 tasks, 1.7 GiB | 8 to 9 | 13 to 14 | 240 | 32 MiB |
+| One log: 7 tasks | 0.6 to 0.8 | 1.4 to 1.7 | 100 | |
+
+These are ranges of three runs with default options on an idle 8-core VM (the second row: a busy one with 32 cores), with the files in the page cache. The
+large inputs are synthetic: events of real logs with other times and counters.
+
+```sh
+mvn package -Dquick -DskipTests -pl report -am
+java -cp "report/target/test-classes:report/target/classes:$(<report/target/classpath)" \
+  io.spongepool.report.NightGenerator /tmp/night 2400 10 2000
+time bin/spongepool report /tmp/night
+```

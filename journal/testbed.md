@@ -124,3 +124,24 @@ the buffers in Valkey's client do not.
   scenarios overstate core-seconds per GiB, and need most of a 32-core machine.
 - The queue is FIFO. A real disk reorders its 32 requests, which shortens the seeks of both sides.
 - The disks have no journal, so allocation and deletes cost both sides less than on a worker.
+
+## The limits in detail
+
+Each run gets a new testbed, which is removed afterwards, also after Ctrl-C. Its limits are the same for both sides:
+
+| Limit | Enforced by | Needs, besides root |
+|---|---|---|
+| Link and uplink rates | A network namespace for each worker, with `tc tbf` in both directions | iproute2 |
+| Disk rate and seeks | ext4 without a journal on a loop device, served by a FUSE program. Reads, writes and other jobs share one FIFO queue of 32 requests. A request that does not continue the previous one costs a seek. | e2fsprogs, gcc, pkg-config, libfuse3-dev |
+| Memory | A cgroup for each worker, with its node, its tasks and their page cache. It holds the idle memory and the headroom, on top of the JVMs' own anonymous memory. | cgroup v1 |
+| Dirty pages | A fifth of that memory, divided among the worker's disks, as each device's strict limit. Background writeback starts at half of it. | A disk rate, Linux 6.2 |
+| Writeback delay | A process for each disk that writes back every file that has been dirty for that long | A disk rate, Linux 6.5 |
+
+A limit that cannot be enforced is listed in the result, whose speedup then says little. No setting of the machine is
+changed. Nodes find their pool limit from the cgroup, and get the `memory.headroom` that is the default on a worker of
+eight times `nodes.headroom`. Without a cgroup, and on the worker that runs a real job, the pool is capped at the idle
+memory instead.
+
+The largest disk request is about the bytes that a seek costs, and the read-ahead is eight such requests: 1 MiB and
+8 MiB at full size, 128 KiB and 1 MiB scaled. That read-ahead is the baseline's
+best. `--set nodes.seek-time=0ms` runs a scenario without seeks.

@@ -79,3 +79,29 @@ The scenarios favor stock in one respect. `job.memory` covers the JVMs of the pr
 the peak), but only 1.6 GB remain while the skewed task runs, and the difference is page cache. Stock Tez read back from disk only
 0.7 to 1.3 of its 3.1 GiB. With both Hive queries in one job the first had another 1.6 GB, and stock read back 0.2 of
 6 GiB; that is why each variant now has one query. The `busy-disk` variants have not been timed.
+
+## The destination of each file
+
+| Data | Destination |
+|---|---|
+| Spills of the pipelined and the legacy sorter, and of unordered outputs | Spongepool |
+| Fetched outputs that do not fit in memory, ordered or unordered | Spongepool |
+| Merges from memory, merges between files, and the passes of a wide merge | Spongepool |
+| A task's final output | Local disk: the NodeManager serves it after the task has ended |
+| The only spill of a sorter | Local disk: Tez renames it to the final output |
+| An output's spills with `tez.runtime.pipelined-shuffle.enabled`, or without `tez.runtime.enable.final-merge.in.output` | Local disk: other tasks fetch them |
+| Unordered inputs with `tez.runtime.optimize.shared.fetch` | Local disk: the worker's other tasks read them |
+| Indexes | Local disk: 24 bytes per partition and spill |
+| All files, if `fs.file.impl` replaces Hadoop's raw local file system | That file system |
+
+| Data | Destination |
+|---|---|
+| Rows of a join key (`RowContainer`), with their checksums | Spongepool |
+| Rows of a window's or table function's partition (`PTFRowContainer`) | Spongepool |
+| Rows of a vectorized window, and of the large table in a vectorized hybrid grace hash join (`VectorRowBytesContainer`) | Spongepool |
+| Sort and shuffle spills | As for Tez or MapReduce |
+| The other files of a hybrid grace hash join, which is off by default in Hive 4 | Local disk |
+| Keys that `hive.optimize.skewjoin` passes to a later job, and results between jobs | `hive.exec.scratchdir`, as before |
+| Everything in LLAP daemons and in uber jobs | Local disk: those JVMs do not get the tasks' options |
+
+On an unknown version of Hive, row containers stay on local disk, and Tez's own spills still go to Spongepool.

@@ -31,3 +31,16 @@ two transfers. On this VM the kernel alone uses the whole goal.
 
 **The CPU goal is missed**; the throughput goal is met. Not tried: kernel TLS, which would remove the copies but needs
 native code to install the keys, and `MSG_ZEROCOPY`, which still copies on loopback.
+
+## Limits in detail
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Body; payload; string | 12 MiB; 4 MiB; 4,096 bytes | connection closed |
+| List of sequences, sessions or owners; of members; of problems | 32,768; 10,000; 1,024 | connection closed |
+| Connections | 20,000 | connection refused, message dropped |
+| Send queue of a connection; of a node | 32 MiB; 512 MiB; 16 MiB more for frames without a payload | message dropped; a `GET_REPLY` becomes a `GET_FAILURE` (busy) |
+| Partially received frames of 128 KiB or more | 64 MiB for a node, plus one 256 KiB read for each connection | reading waits, in FIFO order |
+| Connect; handshake | 2.5 s; 8 s | connection closed |
+| Unacknowledged TCP data, or no progress in sending or within a received frame | 5 s | connection closed, payloads released |
+| Log lines for failed connections | 100 distinct lines a minute | only counted |

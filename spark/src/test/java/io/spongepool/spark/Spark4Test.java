@@ -63,7 +63,7 @@ class Spark4Test extends AbstractSparkTest {
         verifyFallbackToLocalDisk("Spark 5.0.0 is not one of the known versions");
     }
 
-    /** Prints the share of stock Spark's local writes that docs/spark.md gives. */
+    /** Prints the share of stock Spark's local writes in docs/performance.md. */
     @Test
     @Tag("long")
     void matchesStockResultsOnTpch() throws IOException {
