@@ -47,7 +47,7 @@ public final class CliMain {
     @Command(name = "bench", description = "Run a benchmark scenario against local disk.")
     static final class BenchCommand {}
 
-    @Command(name = "report", description = "Summarize the spills in MapReduce job history files and Spark event logs.")
+    @Command(name = "report", description = "Summarize the spills in the job logs of MapReduce, Tez and Spark.")
     static final class ReportCommand {}
 
     @Command(name = "classpath", description = "Print the client's class path.")

@@ -123,7 +123,9 @@ final class StatusPageTest {
         cluster.getNode(1).kill();
         cluster.getNode(2).kill();
         String[] expectedTexts = {"Node down", lender, getAddress(2), "Data unreadable", "task attempt_1_r_000001_0"};
-        browser.waitForText("#problems", expectedTexts);
+        // The warning about degraded stripes can name a lender before the trackers count it as down.
+        browser.waitForText(
+                "#problems", text -> assertThat(text).contains(expectedTexts).contains("Node down: 2 nodes"));
         browser.waitForText("#node-details", lender, "No report for");
         assertThat(browser.countElements("a.cell.down")).isEqualTo(2);
         assertThat(readOutput("status", "--socket", socket)).contains(expectedTexts);
