@@ -47,3 +47,23 @@ seek; neither cb174c9 nor local files were timed at that width.
 
 59954fa and cb174c9 ran alternately on 32 cores; seconds of the slowest tasks. `peak` took 36.3, 39.6 and 34.8 against 46.2, 51.2
 and 45.6. 59954fa took 16.4, 18.1 and 15.6 for `peak-text`; 9.6, 9.6 and 9.4 for `herd`; and 61.0, 59.9 and 60.1 for `busy-peak`.
+
+## True size on separate machines
+
+64dab70 ran on 14 VMs with default chunk and buffer sizes and disks of 150 MiB/s that seek. Six owners (6 cores, only their 8 GiB of
+headroom) spilled 15 GiB each in runs of 256 to 512 MiB, without size hints. Eight lenders (8 cores) had 13 GiB each. The links were
+the VMs' tunnels. One run each, with no error or mismatch.
+
+| Run | Seconds of each task | Slowest three | Speedup |
+|---|---|---|---|
+| Local files | 209 to 213 | 212.0 | |
+| Spongepool | 60, 60, 66, 70, 79, 82 | 76.8 | 2.8 |
+| A lender's VM destroyed after 35 s | 78, 82, 83, 86, 93, 99 | 92.7 | 2.3 |
+
+The limit is the 14 disks: they wrote 97 GiB, which takes 47 s at their rate, and a lender's disk was busy for 56 s. The rest is the last
+task's merge, 25 s. The owners' disk tiers took 2.5% of the bytes, where 1869e75 put a third there. Lenders held at most 58 of their
+104 GiB, because a pool fills no faster than its disk writes, and the first tasks had ended by then. With the fault, each owner lost 600 to
+1,600 chunks and read about 1 GiB from its disk, and the longest call took 2.9 s.
+
+On one 8-core VM, three runs of the same commit gave 16.1, 15.7 and 17.8 s for `single-small` (local files: 91.9, 91.3, 91.3), and
+16.1, 16.2 and 18.8 s for `busy-disk-small` (108.6, 108.4, 109.2). The other job lost 7 to 8% of its rate, against 95%.
