@@ -210,7 +210,7 @@ final class DeviceScheduler {
         return context.readAhead.startEarlyTurn(this);
     }
 
-    /** Direct writes and required write-backs alternate. */
+    /** A reclaim's write-backs go first. Direct writes and the other required write-backs alternate. */
     private @Nullable Turn selectWrite() {
         boolean aboveThreshold = context.getUnwrittenBytes() - writes.bytes > context.writeBackThresholdBytes;
         boolean earlyWrites = hasEarlyWrites();
@@ -220,6 +220,7 @@ final class DeviceScheduler {
         }
         if (writeBack != null && writeBack.getKind() == Turn.Kind.URGENT_WRITE) {
             lastUrgentNanos = context.getNanos();
+            return writeBack;
         }
         Turn direct = context.writer.findDirectTurn(this);
         return direct != null

@@ -114,6 +114,21 @@ class DeviceSchedulerTest extends StoreTestBase {
     }
 
     @Test
+    void finishesReclaimBeforeDirectWrites() {
+        startStore(disk);
+        disk.startForeignReader(8 * MIB);
+        clock.runForMillis(3000);
+        evictSlots(writeSlots(500, MIB, 5), true);
+        clock.runForMillis(0);
+        List<Long> addresses = writeSlotsDirectly(500, 5);
+
+        measureMillisUntil(() -> !addresses.isEmpty());
+
+        assertThat(evictionCount).isEqualTo(500);
+        measureMillisUntil(() -> addresses.size() == 500);
+    }
+
+    @Test
     void writesLongExtentsBesideStreamingJob() {
         startStore(disk);
         disk.startForeignReader(8 * MIB);
