@@ -1,6 +1,6 @@
 /*
  * A library for LD_PRELOAD that gives a process the system calls of Linux 3.10. MEMINFO_FILE replaces /proc/meminfo.
- * With RHEL_7_9 defined, F_OFD_SETLK works, and MADV_FREE drops its pages at once.
+ * With RHEL_7_9 defined, F_OFD_SETLK and O_DIRECT work, and MADV_FREE drops its pages at once.
  */
 #define _GNU_SOURCE
 #include <err.h>
@@ -33,7 +33,6 @@ __attribute__((constructor)) static void reject_new_system_calls(void) {
 }
 
 int open64(const char *path, int flags, int mode) {
-    if (flags & O_DIRECT) return fail_with_errno(EINVAL);
     return syscall(SYS_openat, AT_FDCWD, strcmp(path, "/proc/meminfo") ? path : MEMINFO_FILE, flags, mode);
 }
 
@@ -44,6 +43,7 @@ int open64(const char *path, int flags, int mode) {
 
 int fcntl(int descriptor, int command, long argument) {
     if (command >= F_OFD_GETLK && command <= F_OFD_SETLKW) return fail_with_errno(EINVAL);
+    if (command == F_SETFL && (argument & O_DIRECT)) return fail_with_errno(EINVAL);
     return syscall(SYS_fcntl, descriptor, command, argument);
 }
 #endif

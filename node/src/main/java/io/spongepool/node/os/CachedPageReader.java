@@ -7,14 +7,14 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Reads a file's cached pages without ever waiting for its disk. It needs Linux 6.5 and a file system that supports
- * {@code RWF_NOWAIT}, and otherwise reads nothing. Not thread-safe.
+ * Reads a file's cached pages without waiting for its disk. It needs Linux 6.5 and a file system that supports
+ * {@code RWF_NOWAIT}, and otherwise reads nothing. A page that is dropped during a call causes a read request, so the
+ * caller must exclude its own drops. Not thread-safe.
  */
 public final class CachedPageReader {
     private static final int SYS_CACHESTAT = 451;
     private static final int SYS_PREADV2 = Platform.isARM() ? 286 : 327;
     private static final int RWF_NOWAIT = 8;
-    private static final int F_SETFL = 4;
     private static final int O_NOATIME = 0x40000;
 
     /** A {@code cachestat_range} or an {@code iovec} precedes the five counters of {@code cachestat}. */
@@ -34,7 +34,7 @@ public final class CachedPageReader {
     /** Borrows {@code file}, and turns off its access time, whose update can wait for the file system's journal. */
     public CachedPageReader(NativeFile file) {
         descriptor = file.descriptor;
-        supported = Libc.fcntl(descriptor, F_SETFL, O_NOATIME) == 0;
+        supported = Libc.fcntl(descriptor, NativeFile.F_SETFL, O_NOATIME) == 0;
     }
 
     /** Copies a non-empty range to {@code targetAddress}, and returns false unless that was possible for all of it. */

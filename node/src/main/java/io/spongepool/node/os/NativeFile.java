@@ -27,9 +27,9 @@ public final class NativeFile implements AutoCloseable {
     private static final int SEEK_DATA = 3;
     private static final int SEEK_HOLE = 4;
     private static final int ENXIO = 6;
-    private static final int O_DSYNC = 0x1000;
     static final int EAGAIN = 11;
     private static final int EINVAL = 22;
+    static final int F_SETFL = 4;
     private static final int F_OFD_SETLK = 37;
     private static final int LOCK_EX_NB = 6;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
@@ -74,19 +74,6 @@ public final class NativeFile implements AutoCloseable {
 
     public static NativeFile openReadOnly(Path path) throws IOException {
         return new NativeFile(path, O_RDONLY);
-    }
-
-    /** Opens an existing file for writes that bypass the page cache, or are synchronous where they cannot. */
-    public static NativeFile openDirect(Path path) throws IOException {
-        try {
-            return new NativeFile(path, O_RDWR | O_DIRECT);
-        } catch (ErrnoException e) {
-            // tmpfs before Linux 6.6 and ZFS before 0.8 reject O_DIRECT.
-            if (e.getErrno() == EINVAL) {
-                return new NativeFile(path, O_RDWR | O_DSYNC);
-            }
-            throw e;
-        }
     }
 
     /**
@@ -277,6 +264,29 @@ public final class NativeFile implements AutoCloseable {
                 count -= consumedBytes;
             }
         }
+    }
+
+    /**
+     * Like {@link #writeFully}, but bypasses the page cache, or waits for the device where that is refused. It replaces
+     * the descriptor's status flags, so the descriptor must have no other user. The positions of {@code sources} stay.
+     */
+    public void writeDirectly(List<ByteBuffer> sources, long offset) throws IOException {
+        try {
+            setStatusFlags(O_DIRECT);
+            writeFully(sources.stream().map(ByteBuffer::duplicate).toList(), offset);
+        } catch (ErrnoException e) {
+            // tmpfs before Linux 6.6 and ZFS before 0.8 reject the flag. A larger block size rejects the write.
+            if (e.getErrno() != EINVAL) {
+                throw e;
+            }
+            setStatusFlags(0);
+            writeFully(sources.stream().map(ByteBuffer::duplicate).toList(), offset);
+            syncData();
+        }
+    }
+
+    private void setStatusFlags(int flags) throws ErrnoException {
+        Libc.invokeChecked("fcntl", path, () -> Libc.fcntl(descriptor, F_SETFL, flags));
     }
 
     @Override

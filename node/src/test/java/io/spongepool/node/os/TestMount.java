@@ -27,6 +27,11 @@ public final class TestMount implements AutoCloseable {
         return new TestMount(path);
     }
 
+    public static TestMount mountRamfs(Path path) throws IOException {
+        assumeTrue(runCommand("mount", "-t", "ramfs", "ramfs", path.toString()) == 0, "mount needs root");
+        return new TestMount(path);
+    }
+
     /** Mounts a new file system of {@code type} on a loop device, whose sparse file is {@code image}. */
     public static TestMount mountImage(Path path, String type, Path image, long sizeBytes) throws IOException {
         Files.createDirectories(path);

@@ -5,6 +5,7 @@ import io.spongepool.node.os.ErrnoException;
 import io.spongepool.node.os.NativeFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +51,8 @@ final class DescriptorCache {
     private final int maxCount;
     /** Least recently used first. The map has one reference to each. */
     private final Map<Long, Handle> handlesById = new LinkedHashMap<>(16, 0.75f, true);
+    /** Has one element for each drop in progress. */
+    private final List<Long> droppingIds = new ArrayList<>();
     /** Changes whenever a path may stop leading to the file that a concurrent call has opened. */
     private long generation;
 
@@ -88,7 +91,21 @@ final class DescriptorCache {
     /** Copies a range of an open segment if that cannot block. It takes no reference, since a last close can block. */
     synchronized boolean tryReadRange(long id, int offset, int length, long targetAddress) {
         Handle handle = handlesById.get(id);
-        return handle != null && handle.reader.tryReadRange(offset, length, targetAddress);
+        return handle != null && !droppingIds.contains(id) && handle.reader.tryReadRange(offset, length, targetAddress);
+    }
+
+    /** Drops clean pages of segment {@code id}, which {@code file} has open, never during a {@link #tryReadRange}. */
+    void dropRange(long id, NativeFile file, int offset, int length) {
+        synchronized (this) {
+            droppingIds.add(id);
+        }
+        try {
+            file.dropRange(offset, length);
+        } finally {
+            synchronized (this) {
+                droppingIds.remove(Long.valueOf(id));
+            }
+        }
     }
 
     /** Closes a descriptor once its users are done. Call it after an unlink. */

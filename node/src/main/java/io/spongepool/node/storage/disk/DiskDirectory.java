@@ -111,11 +111,10 @@ final class DiskDirectory {
     }
 
     /** Opens a new file that has no name. If the process dies before the unlink, the next start removes it. */
-    NativeFile openTemporaryFile(boolean direct) throws IOException {
+    NativeFile openTemporaryFile() throws IOException {
         checkIdentity();
         Path file = getSegmentPath(DiskAddress.SEGMENT_ID_BOUND);
-        NativeFile.openOrCreate(file).close();
-        NativeFile opened = direct ? NativeFile.openDirect(file) : NativeFile.open(file);
+        NativeFile opened = NativeFile.openOrCreate(file);
         try {
             Files.deleteIfExists(file);
         } catch (IOException e) {

@@ -29,7 +29,7 @@ final class DiskProbes {
     /** Returns the rate of direct writes to a file of up to {@code maxFileBytes}, which is at least 1 MiB. */
     static long measureWriteRate(DiskDirectory directory, long maxFileBytes) throws IOException {
         ByteBuffer buffer = createRandomBuffer(BUFFER_BYTES);
-        try (NativeFile file = directory.openTemporaryFile(true)) {
+        try (NativeFile file = directory.openTemporaryFile()) {
             long startNanos = System.nanoTime();
             long nowNanos = startNanos;
             long sampleStartNanos = startNanos;
@@ -40,7 +40,7 @@ final class DiskProbes {
                     sampleStartNanos = nowNanos;
                     sampleStartBytes = bytes;
                 }
-                file.writeFully(
+                file.writeDirectly(
                         Stream.generate(buffer::duplicate)
                                 .limit(WRITE_BYTES / BUFFER_BYTES)
                                 .toList(),
@@ -58,7 +58,7 @@ final class DiskProbes {
     static boolean writeTestPage(DiskDirectory directory) throws IOException {
         int length = MemoryMapping.PAGE_BYTES;
         ByteBuffer buffer = createRandomBuffer(length);
-        try (NativeFile file = directory.openTemporaryFile(false)) {
+        try (NativeFile file = directory.openTemporaryFile()) {
             for (int attempt = 0; attempt < MAX_DROP_ATTEMPT_COUNT; attempt++) {
                 file.writeFully(List.of(buffer.duplicate()), 0);
                 boolean cached = file.countCachedBytes(0, length) > 0;

@@ -163,7 +163,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     @Override
     public void writeDirectly(long segmentId, int offset, List<Payload> slots, Callback<Boolean> callback) {
         FileAction write = unused -> {
-            try (NativeFile file = NativeFile.openDirect(directory.getSegmentPath(segmentId))) {
+            try (NativeFile file = NativeFile.open(directory.getSegmentPath(segmentId))) {
                 SlotCopier.writeAlignedCopy(file, offset, slots);
             }
         };
@@ -268,7 +268,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
         FileCall<Map<Range, Integer>> call = file -> {
             Map<Range, Integer> residentBytesByRange = new LinkedHashMap<>();
             for (Range range : ranges) {
-                file.dropRange(range.offset(), range.length());
+                descriptors.dropRange(segmentId, file, range.offset(), range.length());
                 int bytes = file.countCachedBytes(range.offset(), range.length());
                 if (bytes > 0) {
                     residentBytesByRange.put(range, bytes);

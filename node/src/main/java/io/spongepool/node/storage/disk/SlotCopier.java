@@ -29,7 +29,7 @@ final class SlotCopier {
 
     private SlotCopier() {}
 
-    /** Borrows {@code slots}, and writes them in one call from memory that is aligned for direct I/O. */
+    /** Borrows {@code slots}, and writes them in one call of direct I/O, from an aligned copy. */
     static void writeAlignedCopy(NativeFile file, int offset, List<Payload> slots) throws IOException {
         int length = slots.stream()
                 .mapToInt(slot -> DiskStore.getSlotBytes(slot.length()))
@@ -41,7 +41,7 @@ final class SlotCopier {
                 source.getBytes(source.readerIndex(), copy.slice(position, slot.length()));
                 position += DiskStore.getSlotBytes(slot.length());
             }
-            file.writeFully(List.of(copy.slice(0, length)), offset);
+            file.writeDirectly(List.of(copy.slice(0, length)), offset);
         }
     }
 
