@@ -198,6 +198,11 @@ public final class NodeCore {
         }
 
         @Override
+        public void setMaxWriteBackNanos(long nanos) {
+            capacity.setMaxWriteBackNanos(nanos);
+        }
+
+        @Override
         public void setLendLimit(long bytes) {
             holder.getReclaimer().setLendLimit(bytes);
         }

@@ -44,7 +44,7 @@ public final class Capacity {
         localMemory = new CachedSlots(context, "local memory");
         lentMemory = new CachedSlots(context, "lent memory");
         budget = new ReleaseBudget(context.settings, disk);
-        writeQueue = new WriteQueue(context, budget);
+        writeQueue = new WriteQueue(context.environment.scheduler(), disk, budget);
         disk.setListener(new DiskStore.Listener() {
             @Override
             public void onWriteBack(long bytes) {
@@ -106,6 +106,10 @@ public final class Capacity {
         localMemory.setLimit(poolLimitBytes);
         budget.setDirtyLimit(dirtyBytes);
         writeQueue.startWrites();
+    }
+
+    public void setMaxWriteBackNanos(long nanos) {
+        budget.setMaxWriteBackNanos(nanos);
     }
 
     /** Sets the memory that may be lent and is not, in which the store can cache chunks of the disk tiers. */

@@ -25,6 +25,7 @@ final class ReleaseBudget {
     private final CoreSettings settings;
     private final DiskStore disk;
     private long dirtyLimitBytes;
+    private long maxWriteBackNanos = Long.MAX_VALUE;
     private long spareBytes;
     private long taskBytes;
     /** Exceeds the target after the target has fallen below the unwritten bytes. */
@@ -42,6 +43,11 @@ final class ReleaseBudget {
 
     long getDirtyLimitBytes() {
         return dirtyLimitBytes;
+    }
+
+    void setMaxWriteBackNanos(long nanos) {
+        maxWriteBackNanos = nanos;
+        applyTarget();
     }
 
     void setSpareBytes(long bytes) {
@@ -68,7 +74,9 @@ final class ReleaseBudget {
 
     /** Returns the part of the kernel's limit for other jobs. It shortens bursts, so there is none without writers. */
     private long getReservedBytes() {
-        long burstBytes = Math.min(getThrottleBytes() / 3 * 2, getBackingBytes() / BACKING_TO_BURST_RATIO);
+        long burstBytes = Math.min(
+                getThrottleBytes() / 3 * 2,
+                Durations.getBytesIn(getBackingNanos(), disk.getWriteBytesPerSecond()) / BACKING_TO_BURST_RATIO);
         return disk.hasOtherWriters() ? Math.max(getThrottleBytes() / 100 * MIN_RESERVED_PERCENT, burstBytes) : 0;
     }
 
@@ -77,8 +85,12 @@ final class ReleaseBudget {
     }
 
     private long getBackingBytes() {
+        return Durations.getBytesIn(Math.min(getBackingNanos(), maxWriteBackNanos), disk.getWriteBytesPerSecond());
+    }
+
+    private long getBackingNanos() {
         // A measured rate can be a few percent too high.
-        return Durations.getBytesIn(settings.getBackingTime().toNanos() / 16 * 15, disk.getWriteBytesPerSecond());
+        return settings.getBackingTime().toNanos() / 16 * 15;
     }
 
     private long getThrottleBytes() {

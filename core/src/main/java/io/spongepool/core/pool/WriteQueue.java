@@ -6,8 +6,8 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
-import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.Scheduler;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -43,7 +43,7 @@ public final class WriteQueue {
 
     private record Write(Kind kind, Payload data, int bytes, long streamId, long startNanos, Callback<Long> callback) {}
 
-    private final NodeContext context;
+    private final Scheduler scheduler;
     private final DiskStore disk;
     private final ReleaseBudget budget;
     private final Map<Kind, Queue<Write>> queues = new EnumMap<>(Kind.class);
@@ -58,9 +58,9 @@ public final class WriteQueue {
     private Runnable progressListener = () -> {};
     private long lastCopyNanos;
 
-    WriteQueue(NodeContext context, ReleaseBudget budget) {
-        this.context = context;
-        this.disk = context.environment.disk();
+    WriteQueue(Scheduler scheduler, DiskStore disk, ReleaseBudget budget) {
+        this.scheduler = scheduler;
+        this.disk = disk;
         this.budget = budget;
         for (Kind kind : Kind.values()) {
             queues.put(kind, new ArrayDeque<>());
@@ -75,7 +75,7 @@ public final class WriteQueue {
     /** Stores {@code data}, now or later. The result is its address in the disk store. */
     public void submitWrite(Kind kind, Payload data, long streamId, Callback<Long> callback) {
         Write write =
-                new Write(kind, data, DiskStore.getSlotBytes(data.length()), streamId, context.getNanos(), callback);
+                new Write(kind, data, DiskStore.getSlotBytes(data.length()), streamId, scheduler.getNanos(), callback);
         requireNonNull(queues.get(kind)).add(write);
         countQueued(write, write.bytes());
         getPendingCounter(kind).add(write.bytes());
@@ -90,7 +90,7 @@ public final class WriteQueue {
                     bytes,
                     budget.getWriteThroughLimitBytes() - writeThroughBytes.get() - queuedWriteThroughBytes.get());
         }
-        boolean throttled = copyingBytes.get() > 0 && context.getNanos() - lastCopyNanos > THROTTLED_WRITE_NANOS;
+        boolean throttled = copyingBytes.get() > 0 && scheduler.getNanos() - lastCopyNanos > THROTTLED_WRITE_NANOS;
         return throttled ? Math.min(bytes, -copyingBytes.get() - queuedBytes.get()) : bytes;
     }
 
@@ -152,7 +152,7 @@ public final class WriteQueue {
     private void startWrite(Write write) {
         countQueued(write, -write.bytes());
         if (copyingBytes.get() == 0) {
-            lastCopyNanos = context.getNanos();
+            lastCopyNanos = scheduler.getNanos();
         }
         // Only the node's own chunks can wait for a turn of the disk, since they are safe in staging.
         boolean direct = write.kind() == Kind.OWN_DISK && disk.getDirectWindowBytes() > 0;
@@ -185,7 +185,10 @@ public final class WriteQueue {
     }
 
     private void finishCopy(Write write, int copiedBytes) {
-        lastCopyNanos = context.getNanos();
+        // A direct write proceeds while the kernel throttles the copies.
+        if (copiedBytes > 0) {
+            lastCopyNanos = scheduler.getNanos();
+        }
         copyingBytes.subtract(copiedBytes);
         getPendingCounter(write.kind()).subtract(write.bytes());
     }

@@ -69,7 +69,7 @@ public final class ScriptedFiles implements SegmentFiles {
     boolean spaceLags;
     boolean listable = true;
     int largePageBytes = DiskStore.BLOCK_BYTES;
-    int flushesPerSecond;
+    public int flushesPerSecond;
     int payloadCount;
     long activatedBytes;
     long maxQueueNanos;
@@ -117,7 +117,7 @@ public final class ScriptedFiles implements SegmentFiles {
     }
 
     /** Starts another job that reads {@code length} bytes at a time without a pause. */
-    void startForeignReader(int length) {
+    public void startForeignReader(int length) {
         transferRange(false, -1, new Range(0, length), () -> startForeignReader(length));
     }
 

@@ -17,13 +17,13 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
 /** Runs a store on scripted directories, and records what it reports. */
-abstract class StoreTestBase implements DiskStore.Listener, EventLog {
-    final VirtualClock clock = new VirtualClock();
-    final ScriptedFiles disk = new ScriptedFiles("first", clock);
+public abstract class StoreTestBase implements DiskStore.Listener, EventLog {
+    protected final VirtualClock clock = new VirtualClock();
+    protected final ScriptedFiles disk = new ScriptedFiles("first", clock);
     final ScriptedFiles otherDisk = new ScriptedFiles("second", clock);
     final List<Failure> failures = new ArrayList<>();
     final Set<Long> unreliableAddresses = new HashSet<>();
-    SegmentStore store;
+    protected SegmentStore store;
     int evictionCount;
     int readCount;
 
@@ -47,7 +47,7 @@ abstract class StoreTestBase implements DiskStore.Listener, EventLog {
         store.setListener(this);
     }
 
-    void startStore(ScriptedFiles... directories) {
+    protected void startStore(ScriptedFiles... directories) {
         createStore(directories);
         store.finishRestore();
         clock.runForMillis(10);
@@ -111,7 +111,7 @@ abstract class StoreTestBase implements DiskStore.Listener, EventLog {
                 address -> store.free(address, DiskAddress.decode(address).length()));
     }
 
-    long measureMillisUntil(BooleanSupplier condition) {
+    protected long measureMillisUntil(BooleanSupplier condition) {
         long millis = 0;
         for (; !condition.getAsBoolean(); millis += 10) {
             assertThat(millis).isLessThan(600_000);

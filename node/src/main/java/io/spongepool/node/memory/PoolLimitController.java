@@ -125,9 +125,9 @@ public final class PoolLimitController implements AutoCloseable {
         synchronized (policy) {
             limitBytes = policy.updateLimit(domains, staging.getResidentBytes(), System.nanoTime());
         }
-        core.execute(() -> admin.setPoolLimits(
-                limitBytes,
-                PoolLimitPolicy.computeDirtyLimit(
-                        availableBytes, dirtyRatio, kernelWaits, disk.getWriteBytesPerSecond())));
+        core.execute(() -> {
+            admin.setMaxWriteBackNanos(PoolLimitPolicy.computeMaxWriteBackNanos(availableBytes, kernelWaits));
+            admin.setPoolLimits(limitBytes, (long) (dirtyRatio * (double) availableBytes));
+        });
     }
 }

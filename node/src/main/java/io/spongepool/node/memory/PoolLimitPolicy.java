@@ -33,13 +33,11 @@ final class PoolLimitPolicy {
     }
 
     /**
-     * Returns the most unwritten bytes. Unless the kernel waits for them, the disks must write them in the time in which
-     * a growing process takes the other available memory. See journal/disk-scheduler.md.
+     * Returns the time in which the disks must be able to write the unwritten bytes. Unless the kernel waits for them,
+     * it is the time in which a growing process takes the other available memory. See journal/disk-scheduler.md.
      */
-    static long computeDirtyLimit(
-            long availableBytes, double dirtyRatio, boolean kernelWaits, long diskBytesPerSecond) {
-        double maxRatio = kernelWaits ? 1 : Math.min(1, (double) diskBytesPerSecond / MAX_GROWTH_BYTES_PER_SECOND);
-        return (long) (Math.min(dirtyRatio, maxRatio) * (double) availableBytes);
+    static long computeMaxWriteBackNanos(long availableBytes, boolean kernelWaits) {
+        return kernelWaits ? Long.MAX_VALUE : (long) (1e9 * (double) availableBytes / MAX_GROWTH_BYTES_PER_SECOND);
     }
 
     /** Adds or replaces a reservation. Beyond {@link #MAX_RESERVATION_COUNT}, the oldest one expires early. */

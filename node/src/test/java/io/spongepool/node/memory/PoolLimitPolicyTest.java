@@ -23,11 +23,10 @@ class PoolLimitPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 40, 6144", "false, 40, 400", "false, 150, 1500", "false, 1800, 6144"})
-    void keepsOnlyUnwrittenBytesThatKernelWaitsForOrDisksWriteInTime(
-            boolean kernelWaits, long diskMibPerSecond, long expectedMib) {
-        assertThat(PoolLimitPolicy.computeDirtyLimit(40L << 30, 0.15, kernelWaits, diskMibPerSecond << 20))
-                .isEqualTo(expectedMib << 20);
+    @CsvSource({"true, 40, 9223372036854775807", "false, 40, 10000000000", "false, 1, 250000000"})
+    void limitsWriteBackTimeUnlessKernelWaits(boolean kernelWaits, long availableGib, long expectedNanos) {
+        assertThat(PoolLimitPolicy.computeMaxWriteBackNanos(availableGib * GIB, kernelWaits))
+                .isEqualTo(expectedNanos);
     }
 
     @Test
