@@ -2,6 +2,7 @@ package io.spongepool.simulator;
 
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.Tier;
+import io.spongepool.simulator.model.SimulatedDevice;
 import io.spongepool.simulator.model.SimulatedNode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,9 +18,6 @@ import java.util.stream.IntStream;
 record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<MergeTask> tasks, double seconds) {
     /** The benchmarks' baseline reads and writes this many bytes for each seek, in units of the seek time. */
     private static final double BASELINE_EXTENT_SEEKS = 8;
-
-    /** The part of a disk's time that the baseline gets beside another job, as the benchmark measures it. */
-    private static final double BASELINE_BUSY_SHARE = 0.54;
 
     Map<String, Double> computeFigures() {
         long totalBytes =
@@ -97,9 +95,11 @@ record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Merge
         ScaleScenario.Task task = mergeTask.task;
         ScaleScenario.Worker worker = scenario.workers().get(task.workerIndex());
         SimulatedNode.Hardware hardware = worker.hardware();
+        double idleShare = hardware.seekNanos() > 0 ? BASELINE_EXTENT_SEEKS / (BASELINE_EXTENT_SEEKS + 1) : 1;
         double rate = hardware.diskRate()
-                * (worker.job() != ScaleScenario.Job.NONE ? BASELINE_BUSY_SHARE : 1)
-                / (hardware.seekNanos() > 0 ? 1 + 1 / BASELINE_EXTENT_SEEKS : 1);
+                * (worker.job() == ScaleScenario.Job.NONE
+                        ? idleShare
+                        : SimulatedDevice.estimateBusyShare(hardware.diskRate(), hardware.seekNanos()));
         double computeSeconds = task.computeRate() == 0 ? 0 : (double) task.bytes() / task.computeRate();
         return Math.max(0, (task.bytes() - hardware.dirtyBytes()) / rate - computeSeconds)
                 + Math.max(0, (task.bytes() - hardware.poolBytes()) / rate - computeSeconds);

@@ -22,6 +22,7 @@ public final class ScaleScenarios {
             "scan-peak",
             "rolling-peak",
             "true-peak",
+            "true-busy-peak",
             "herd",
             "fast-disk");
 
@@ -50,6 +51,8 @@ public final class ScaleScenarios {
                 create("peak", workerCount).withWorkers(worker -> new Worker(worker.hardware(), Job.BUFFERED_SCAN));
             case "rolling-peak" -> createRollingPeak(workerCount);
             case "true-peak" -> createTruePeak(workerCount);
+            case "true-busy-peak" ->
+                createTruePeak(workerCount).withWorkers(worker -> new Worker(worker.hardware(), Job.DIRECT_READER));
             case "herd" -> createHerd(workerCount, DISK_RATE / 10, SEEK_NANOS);
             case "fast-disk" -> createHerd(workerCount, 1700 * MEGABYTE / 8, 0);
             default -> throw new IllegalArgumentException("Unknown scenario '" + name + "'; expected one of " + NAMES);

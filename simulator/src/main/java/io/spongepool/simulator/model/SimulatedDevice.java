@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedDevice {
     private static final int JOB_REQUEST_BYTES = 1 << 20;
 
+    /** The kernel's write-back throttling lets buffered writes queue until another job's read waits this long. */
+    private static final long READ_LATENCY_TARGET_NANOS = 75 * Durations.MILLISECOND;
+
     public long bytesPerSecond;
 
     /** Multiplies the time of each transfer. */
@@ -30,6 +33,15 @@ public final class SimulatedDevice {
         this.queue = queue;
         this.bytesPerSecond = bytesPerSecond;
         this.seekNanos = seekNanos;
+    }
+
+    /**
+     * Returns the part of a disk's rate that local files get beside the other job. The benchmarks measure 0.48 at 15 MiB/s
+     * and 0.75 at 150 MiB/s.
+     */
+    public static double estimateBusyShare(long bytesPerSecond, long seekNanos) {
+        long jobNanos = Durations.getTransferNanos(JOB_REQUEST_BYTES, bytesPerSecond) + 2 * seekNanos;
+        return (double) READ_LATENCY_TARGET_NANOS / (READ_LATENCY_TARGET_NANOS + jobNanos);
     }
 
     /** Starts or stops another job that wants all of the disk's time: sequential direct reads, one at a time. */
@@ -64,12 +76,12 @@ public final class SimulatedDevice {
         return enqueueRequest(file, offset, length, () -> readBytes += length);
     }
 
-    /** Beside a reader, the kernel's write-back throttling lets only about as many written bytes queue as read ones. */
     long write(Object file, long offset, int length) {
+        long requestCount = Durations.getBytesIn(READ_LATENCY_TARGET_NANOS, bytesPerSecond) / JOB_REQUEST_BYTES;
+        int burstBytes = (int) Math.min(length, Math.max(1, requestCount) * JOB_REQUEST_BYTES);
         int remainingBytes = length;
-        for (; jobEnabled && seekNanos > 0 && remainingBytes > JOB_REQUEST_BYTES; remainingBytes -= JOB_REQUEST_BYTES) {
-            enqueueRequest(
-                    file, offset + length - remainingBytes, JOB_REQUEST_BYTES, () -> writtenBytes += JOB_REQUEST_BYTES);
+        for (; jobEnabled && seekNanos > 0 && remainingBytes > burstBytes; remainingBytes -= burstBytes) {
+            writeDirectly(file, offset + length - remainingBytes, burstBytes);
             readForOtherJob(this, jobBytes, JOB_REQUEST_BYTES);
         }
         return writeDirectly(file, offset + length - remainingBytes, remainingBytes);
