@@ -7,6 +7,7 @@ import io.spongepool.core.api.ReadMode;
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.GrantRequest;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.simulator.model.Content;
 import io.spongepool.simulator.model.SimulatedNode;
@@ -123,6 +124,11 @@ final class SimulatedClient {
 
     void setExpectedBytes(long bytes) {
         node.execute(core -> core.getSpillService().setExpectedBytes(descriptor.id(), bytes));
+    }
+
+    /** The simulated task writes no files of its own, so this only changes the node's accounting. */
+    void updateGrant(GrantRequest request, Callback<Long> callback) {
+        node.execute(core -> core.getGrantService().updateGrant(descriptor.id(), request, callback));
     }
 
     void delete(long fileId) {

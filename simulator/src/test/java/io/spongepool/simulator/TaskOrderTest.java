@@ -34,6 +34,15 @@ class TaskOrderTest {
     }
 
     @Test
+    @Tag("long")
+    void keepsOrderAtTrueSizeOnBusyDisks() {
+        assertThat(ScaleSimulation.run(
+                                ScaleScenarios.create("true-busy-peak", 15).withHints(), 1)
+                        .get(MEAN))
+                .isGreaterThan(3.4);
+    }
+
+    @Test
     void endsNoTaskLaterThanOnItsOwnDiskWhenMemoryIsShort() {
         assertThat(ScaleSimulation.run(ScaleScenarios.create("peak-4tb", 15).withHints(), 1)
                         .get(LOWEST))

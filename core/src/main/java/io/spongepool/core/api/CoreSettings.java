@@ -122,8 +122,8 @@ public interface CoreSettings {
         return Long.MAX_VALUE;
     }
 
-    /** Returns whether any disk directory is configured. */
-    default boolean hasDisks() {
-        return true;
+    /** Returns the number of configured disk directories. */
+    default int getDirectoryCount() {
+        return 1;
     }
 }

@@ -20,8 +20,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Grants the bytes that tasks write to their own files. Beyond a small initial grant, it grants only what the node would
- * keep in local memory at once. Nothing is logged: clients report their usage again after a restart. See
+ * Grants the bytes that tasks write to their own files. Beyond a small initial grant, it grants what the node would keep in
+ * local memory at once, or disk space too if the node has no faster path. Nothing is logged: clients report their usage again after a restart. See
  * journal/short-circuit.md.
  */
 final class GrantTable implements GrantService {
@@ -35,6 +35,9 @@ final class GrantTable implements GrantService {
     private static final int POOL_DIVISOR = 8;
 
     private static final int DISK_DIVISOR = 16;
+
+    /** Where own files are fastest, the node would put most of their bytes on the same disk, so they get more of it. */
+    private static final int FAST_DISK_DIVISOR = 2;
 
     /** A grant that is not used yet counts toward the quotas, so it is at most this part of each. */
     private static final int QUOTA_DIVISOR = 32;
@@ -116,12 +119,14 @@ final class GrantTable implements GrantService {
     /** Returns what a session gets although large spills have filled the pool. Small spills may overfill it by a quarter. */
     private long getGuaranteedBytes() {
         long poolBytes = getSmallSpillPoolBytes();
+        long usedBytes = areOwnFilesFastest(0) ? 0 : totalBytes.memoryBytes();
         long bytes = Math.min(
-                poolBytes / POOL_DIVISOR,
-                Math.max(MIN_STEP_BYTES, (poolBytes + poolBytes / 4 - totalBytes.memoryBytes()) / 2));
+                poolBytes / POOL_DIVISOR, Math.max(MIN_STEP_BYTES, (poolBytes + poolBytes / 4 - usedBytes) / 2));
         bytes = Math.min(
                 bytes,
-                settings.hasDisks() ? capacity.getDiskFreeBytes() / DISK_DIVISOR : InitialGrant.MAX_TEMPORARY_BYTES);
+                settings.getDirectoryCount() > 0
+                        ? capacity.getDiskFreeBytes() / DISK_DIVISOR
+                        : InitialGrant.MAX_TEMPORARY_BYTES);
         bytes = Math.min(bytes, Math.min(MAX_INITIAL_BYTES, getSmallestQuotaBytes() / QUOTA_DIVISOR));
         // Rounded, so that the published figure seldom changes.
         return Math.min(settings.getShortCircuitBytes(), Long.highestOneBit(bytes));
@@ -135,11 +140,9 @@ final class GrantTable implements GrantService {
     }
 
     private long computeMaxBytes(Session session, Grant grant) {
-        long roomBytes = capacity.getGrantableBytes();
+        long roomBytes = getRoomBytes(session);
         long bytes = Math.max(grant.limitBytes, getGuaranteedBytes());
-        // Own files count as unwritten for writeBackNanos, which would shorten the extents of a spill that uses the
-        // disks.
-        if (roomBytes >= MIN_STEP_BYTES && session.getStoredBytes().localDisk() == 0) {
+        if (roomBytes >= MIN_STEP_BYTES) {
             bytes = Math.max(bytes, grant.charge.memoryBytes() + roomBytes);
         }
         long quotaRoomBytes = Math.min(quota.getRoomBytes(session), session.getMemoryQuotaRoomBytes(settings));
@@ -147,6 +150,30 @@ final class GrantTable implements GrantService {
                 bytes, session.getGrantedBytes() + Math.min(GrantRequest.MAX_VALUE, Math.max(0, quotaRoomBytes)));
         bytes = Math.min(bytes, grant.allocatedBytes + getSmallestQuotaBytes() / QUOTA_DIVISOR);
         return Math.min(bytes, settings.getShortCircuitBytes());
+    }
+
+    private long getRoomBytes(Session session) {
+        if (areOwnFilesFastest(session.getExpectedBytes())) {
+            return capacity.getGrantableDiskBytes(FAST_DISK_DIVISOR);
+        }
+        // Own files count as unwritten for writeBackNanos, which would shorten the extents of a spill that uses the
+        // disks.
+        return session.getStoredBytes().localDisk() == 0 ? capacity.getGrantableBytes() : 0;
+    }
+
+    /**
+     * The node gains by using several disks and the link at once. With one disk that is as fast as the link, that
+     * pays for its CPU time only in a long spill, and only if the link adds half of the disk's rate. A spill must announce
+     * that, since a merge of both kinds of files is slower than one of either kind. See journal/placement-model.md.
+     */
+    private boolean areOwnFilesFastest(long expectedBytes) {
+        long diskRate = context.environment.disk().getWriteBytesPerSecond();
+        boolean longSpill = expectedBytes > Durations.getBytesIn(writeBackNanos, diskRate);
+        // The kernel caches own files without regard to a configured cap on the pool.
+        return settings.getMaxPoolBytes() == Long.MAX_VALUE
+                && !settings.isTierOrderStrict()
+                && settings.getDirectoryCount() == 1
+                && diskRate / (longSpill ? 2 : 1) >= settings.getLinkBytesPerSecond();
     }
 
     private long getSmallestQuotaBytes() {

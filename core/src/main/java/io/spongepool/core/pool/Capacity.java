@@ -133,17 +133,19 @@ public final class Capacity {
     /** Returns the bytes that tasks may add to their own files: those that stay in memory without a wait for the disks. */
     public long getGrantableBytes() {
         long burstBytes = disk.isContended() ? writeQueue.getIdleDiskBurstBytes() : writeQueue.getBurstBytes(true);
-        // Samples of the free space lag behind tasks' writes, so their files are subtracted again.
-        long diskBytes = Math.min(
-                        getLendableDiskBytes(),
-                        disk.getFileSystemBytes() / TASK_SPACE_DIVISOR - taskBytes.getUnallocatedBytes())
-                - taskBytes.allocatedBytes();
         long memoryBytes = getPoolFreeBytes() - poolLimitBytes / SMALL_SPILL_RESERVE_DIVISOR;
         // Where no other node could take the bytes sooner, the kernel may throttle the task as it does a local file.
         boolean diskIsFastest = context.settings.getSeeds().isEmpty()
                 || disk.getWriteBytesPerSecond() >= context.settings.getLinkBytesPerSecond();
         long unwrittenBytes = diskIsFastest ? Long.MAX_VALUE : Math.min(burstBytes, budget.getTaskRoomBytes());
-        return Math.min(unwrittenBytes, Math.min(diskBytes, memoryBytes));
+        return Math.min(unwrittenBytes, Math.min(getGrantableDiskBytes(TASK_SPACE_DIVISOR), memoryBytes));
+    }
+
+    /** Returns the disk space that tasks may add to their own files, if those get the free space over {@code divisor}. */
+    public long getGrantableDiskBytes(int divisor) {
+        // Samples of the free space lag behind tasks' writes, so their files are subtracted again.
+        return Math.min(getLendableDiskBytes(), disk.getFileSystemBytes() / divisor - taskBytes.getUnallocatedBytes())
+                - taskBytes.allocatedBytes();
     }
 
     /** Returns the disk space for the node's own chunks, in memory or not. */

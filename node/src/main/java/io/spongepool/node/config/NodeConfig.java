@@ -224,8 +224,8 @@ public final class NodeConfig implements CoreSettings {
     }
 
     @Override
-    public boolean hasDisks() {
-        return !get(Settings.DISK_DIRECTORIES).isEmpty();
+    public int getDirectoryCount() {
+        return get(Settings.DISK_DIRECTORIES).size();
     }
 
     @Override
