@@ -1,6 +1,7 @@
 package io.spongepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.spongepool.node.http.StatusServer;
 import java.io.IOException;
@@ -15,7 +16,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 
 /** Uses the page of a {@link GeneratedCluster} in a browser that lacks recent JavaScript functions. */
 @Timeout(300)
@@ -87,6 +90,35 @@ final class LargeStatusPageTest {
             assertThat(browser.runScript("return String(getSelection())"))
                     .isEqualTo(selectedText)
                     .isNotEqualTo("");
+            assertThat(browser.findElement("#frozen").isDisplayed()).isTrue();
         }
+        browser.runScript("getSelection().removeAllRanges()");
+        await().until(() -> !browser.findElement("#frozen").isDisplayed());
+    }
+
+    @Test
+    void scrollsToDetailsOfLinkedNode() {
+        Dimension windowSize = browser.getDriver().manage().window().getSize();
+        browser.getDriver().manage().window().setSize(new Dimension(windowSize.getWidth(), 600));
+        try {
+            // The second click selects the node that is already selected.
+            for (int clickCount = 0; clickCount < 2; clickCount++) {
+                browser.runScript("scrollTo(0, 0)");
+                assertThat(getDetailsOffset()).isGreaterThan(1);
+                WebElement link = browser.findElement("#problems a");
+                link.click();
+                await().untilAsserted(() -> assertThat(getDetailsOffset()).isBetween(-0.01, 0.9));
+                assertThat(browser.getText("#node-details h2")).isEqualTo(link.getText());
+            }
+        } finally {
+            browser.getDriver().manage().window().setSize(windowSize);
+        }
+    }
+
+    /** Returns the distance of the details from the top of the viewport, as a fraction of the viewport's height. */
+    private static double getDetailsOffset() {
+        return ((Number) browser.runScript(
+                        "return document.getElementById('node-details').getBoundingClientRect().top / innerHeight"))
+                .doubleValue();
     }
 }
