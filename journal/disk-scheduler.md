@@ -82,6 +82,24 @@ Leaving that part of the dirty limit costs bursts. In the simulator, speedup of 
 So the reserve applies only after the device's counters have shown another writer. The first writer after five quiet minutes
 still meets a full dirty limit.
 
+### The remaining delay of a buffered write is the hypervisor's
+
+The case `lender-delays-other-writers` still fails on these VMs. Seconds for 500 MiB on 8 cores, with `perf` on the writer:
+
+| Variant | Idle | Loaded | Samples in `init_pages_in_batches` |
+|---|---|---|---|
+| The case, two runs | 0.19, 0.17 | 2.18, 1.96 | 85%, 86% |
+| Control: no node runs, and a clean file holds 2,400 MiB | 0.16, 0.10, 0.10 | 1.63, 1.56, 1.50 | 92 to 94% |
+| The control's next write, which reuses those pages | | 0.12, 0.11, 0.10 | 17 to 25% |
+| The case, and 1,500 MiB of touched memory are freed just before the write | 0.12 to 0.15 | 0.11, 0.17, 0.16, 0.17, 0.15 | |
+
+The writer never waits, and `pgscan_direct`, `allocstall` and `compact_stall` stay unchanged. The time goes to clearing pages that the
+hypervisor has yet to supply. The idle write reuses the pages of the case's warm-up file, and under load the lenders have taken
+those. The last variant passed five times of five, with a median `fsync` of 1 to 2 ms, so the reserve of the dirty limit suffices.
+
+Wrong guess: that touching all memory before the case would do. Three such runs took 1.33 to 1.98 s, so freed pages soon return to the
+hypervisor. In three more, the measured lender never reached 800 MiB. It probably got only parity, as the guest below did.
+
 ## Space
 
 | File system | Fault | Tried | Result |
@@ -91,6 +109,10 @@ still meets a full dirty limit.
 | XFS | Tasks' own files stay open, and took twice their size | Their length is set first, and they get a tenth of the free space | 3,455 MiB of chunks and 376 MiB in those files, of 3,845 |
 | btrfs | Written bytes stay free until a commit | A rise counts only beyond the recent writes, tasks' own included | 1,024 of 1,024 MiB of reserve left |
 
+Simulator seed 811646 refused an append although there was space. A sample of the free space already lacked the blocks of a write
+in progress, which the store also subtracted as allocated. A copy to the page cache is too short for that to show, but a direct
+write lasts a whole turn. A fall of the free space now counts only beyond the writes in progress.
+
 The btrfs rule is not used everywhere, because it would make each temporary dip on XFS last for 70 s.
 
 ## Page cache
@@ -98,6 +120,10 @@ The btrfs rule is not used everywhere, because it would make each temporary dip 
 - Drops are verified with `mincore`, and repeated with ranges widened to 256 KiB and 2 MiB. A reclaim of 20 KiB chunks now leaves
   0 of 238 MiB.
 - Slots that were read stay in spare pool memory. Six passes over 300 MiB read the disk once.
+- The core executor reads cached pages after `cachestat` has found them. A drop between the two calls makes it submit a read,
+  which blocks on a full queue: 500 concurrent drops of 64 KiB caused 15 MiB of reads. The node's own drops now exclude such reads
+  of their segment, which left none. The kernel's reclaim can still hit the interval, since no system call copies cached pages
+  without loading missing ones. The alternative is a disk thread for every read, at 12% more CPU time.
 - Wrong guess: checking a clean copy by reading its first byte. The read kept that page alive, and 45 MiB stayed counted. It uses
   `mincore` now.
 
@@ -164,6 +190,16 @@ against 513 s, and 877 s beside local files. `scan-peak` went from 77.7 to 62.5 
 Lent memory is page cache, so its write-back is still throttled. Two more runs of each, alternately: buffered 68.6 and
 68.9 s, the kept variant 57.9 and 58.5 s.
 
+Some file systems refuse direct I/O, and the directory then failed whenever its disk was busy.
+
+| Refusal | First fix | Now |
+|---|---|---|
+| Of the flag: tmpfs before Linux 6.6, ZFS before 0.8 | Open with `O_DSYNC`. Its test replaced `open64`, which the node's native calls never use, so it tested nothing | `fcntl` sets the flag. After `EINVAL` the write is buffered, and `fdatasync` follows. Tested on ramfs |
+| Of the write, where the block size exceeds the alignment | None | The same path. Tested on ext4 with an odd length |
+
+Direct writes alternated with a reclaim's write-backs: in a unit test the first one completed after 64 of 500 evictions. They now
+wait for all. They also counted as progress of the copies to the page cache, which hid the kernel's throttling from placement.
+
 At `peak`, disks write 12 to 14 of 15 MiB/s until the last writes end. An owner's disk is partly idle during its merge, and the
 last merge takes 7 s, of which the link needs 6.3.
 
@@ -171,7 +207,6 @@ last merge takes 7 s, of which the link needs 6.3.
 
 - An `fsync` on the testbed is three requests in sequence. With one piece of 7 ms in the device, and not two of 256 KiB, its median
   at `peak` fell from 76 to 59 ms, and the slowest tasks went from 35.6 to 37.8 s. One run each.
-- A buffered write of 500 MiB on a filling lender still takes 1.1 s against 0.11 s, all of it on the core.
 - With `discard`, and a reader and a writer on two disks throttled to 15 MiB/s, 6 GiB were freed in 0.4 s on ext4, and in 3.7 s
   without a journal. Those disks do not seek, and the earlier 102 s were not reproduced with the old code.
 - Without `MemAvailable`, the available memory was read as 0. The other fallbacks for Linux 3.10 worked in `OldKernelTest`. No native

@@ -100,7 +100,7 @@ version is then 5% dearer. C1 allocates each capturing lambda through a native c
 merge.
 
 `CachedPageReader` runs on the core executor, so it must never wait for a disk. `RWF_NOWAIT` alone can still submit a read, so
-`cachestat` comes first, and the access time is off. Only an eviction between the two calls, on a disk whose queue is full, can
+`cachestat` comes first, and the access time is off. Only the kernel's eviction between the two calls, on a disk whose queue is full, can
 block. Kernels before 6.5 keep the disk threads. Writes keep theirs, because the kernel throttles them.
 
 All changes together, with 9 owners and 6 lenders; seconds of the slowest tasks and, in brackets, core-seconds per GiB:
