@@ -68,6 +68,7 @@ final class DeviceScheduler {
     private boolean delaying;
     private boolean probing;
     private boolean directWriteDue;
+    private boolean batchOpen;
 
     DeviceScheduler(DiskContext context) {
         this.context = context;
@@ -95,6 +96,11 @@ final class DeviceScheduler {
         return monitor.isContended()
                 ? monitor.isShared() || isReclaiming()
                 : monitor.isShared() && !monitor.hasForeignSyncs();
+    }
+
+    /** Returns whether the current dispatch found no writes in the device, so that its writes enter the queue together. */
+    boolean isBatchOpen() {
+        return batchOpen;
     }
 
     /** A short extent costs other jobs two seeks as well, so on a busy disk it waits one turn for more bytes. */
@@ -142,6 +148,7 @@ final class DeviceScheduler {
     }
 
     private void dispatchPieces() {
+        batchOpen = writes.pieceCount == 0;
         while (hasRoom()) {
             if (turn == null
                     || getDirection(turn).isOverdue()

@@ -171,8 +171,10 @@ final class WriteBackQueue {
     /** Prefers long extents. The age in the score bounds the wait of short ones. */
     @Nullable
     Candidate selectCandidate(@Nullable Candidate previousBest, boolean aboveThreshold, boolean earlyWrites) {
-        // Exclusive calls run serially, and each waits behind the other job. A short extent grows meanwhile.
-        long minBytes = callCount > 0 && volume.device.isShared() ? volume.device.getTurnBytes() / 2 : 0;
+        // A later call would wait behind the other job again, so a short extent grows until the next batch.
+        long minBytes = callCount > 0 && !volume.device.isBatchOpen() && volume.device.isShared()
+                ? volume.device.getTurnBytes() / 2
+                : 0;
         Candidate best = previousBest;
         long maxAgeNanos = context.settings.writeBackDelay().toNanos();
         long nowNanos = context.getNanos();
@@ -200,9 +202,12 @@ final class WriteBackQueue {
         int offset = slots.get(0).range.offset();
         Range range = new Range(offset, slots.get(slots.size() - 1).range.getEnd() - offset);
         int bytes = slots.stream().mapToInt(slot -> slot.range.length()).sum();
+        // Exclusive calls run serially, so the further short extents of a batch must not use them.
+        boolean exclusive = volume.device.isShared()
+                && (callCount == 0 || !volume.device.isBatchOpen() || bytes >= volume.device.getTurnBytes() / 2);
         callCount++;
         volume.writeBacks.<Boolean>runCall(
-                volume.device.isShared()
+                exclusive
                         ? callback -> volume.files.writeBackExclusively(dirty.segment.id, range, callback)
                         : callback -> volume.files.writeBack(dirty.segment.id, range, callback),
                 Callback.of(

@@ -181,7 +181,7 @@ public final class Capacity {
     public long getDiskQueueLimitBytes() {
         long bytes = Math.min(
                 Math.max(
-                        disk.getDirectWindowBytes(),
+                        budget.getDirectLimitBytes(),
                         Durations.getBytesIn(DISK_QUEUE_NANOS, disk.getWriteBytesPerSecond())),
                 context.settings.getStagingBytes() / 2);
         return Math.max(4L * context.settings.getChunkBytes(), bytes);

@@ -114,6 +114,16 @@ final class ReleaseBudget {
                 Durations.getBytesIn(MAX_WRITE_THROUGH_NANOS, disk.getWriteBytesPerSecond())));
     }
 
+    /**
+     * Returns the limit on direct writes, or 0 if buffered ones are faster. A short extent waits for a turn in order to
+     * grow, which idles the disks unless half of staging exceeds a turn of each, and the budget holds half a turn.
+     */
+    long getDirectLimitBytes() {
+        long windowBytes = disk.getDirectWindowBytes();
+        long limitBytes = Math.min(windowBytes, settings.getStagingBytes() / 2);
+        return limitBytes > windowBytes / 2 && getTargetBytes() >= windowBytes / 4 ? limitBytes : 0;
+    }
+
     /** Follows changes of the memory and of the disks' rate. */
     void applyTarget() {
         ceilingBytes = Math.max(getTargetBytes(), Math.min(ceilingBytes, disk.getUnwrittenBytes()));

@@ -155,7 +155,7 @@ public final class WriteQueue {
             lastCopyNanos = scheduler.getNanos();
         }
         // Only the node's own chunks can wait for a turn of the disk, since they are safe in staging.
-        boolean direct = write.kind() == Kind.OWN_DISK && disk.getDirectWindowBytes() > 0;
+        boolean direct = write.kind() == Kind.OWN_DISK && budget.getDirectLimitBytes() > 0;
         int copiedBytes = direct ? 0 : write.bytes();
         copyingBytes.add(copiedBytes);
         int transitBytes = write.kind().isWriteThrough() ? write.bytes() : 0;

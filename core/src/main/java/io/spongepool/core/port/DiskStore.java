@@ -38,7 +38,7 @@ public interface DiskStore extends ChunkStore {
     /** Like {@link #write}, but it bypasses the page cache, and so waits for a turn of the device. */
     void writeDirectly(Payload data, long streamId, Callback<Long> callback);
 
-    /** Returns the bytes of direct writes that keep the disks busy, or 0 while buffered writes are as fast. */
+    /** Returns the bytes of direct writes for two turns of each disk, or 0 while buffered writes are as fast. */
     long getDirectWindowBytes();
 
     /** Like {@link #read}, for a slot that is cached or read alone. It does not read ahead, or wait for other reads. */

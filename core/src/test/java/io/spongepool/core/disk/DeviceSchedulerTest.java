@@ -156,6 +156,19 @@ class DeviceSchedulerTest extends StoreTestBase {
         assertThat(writeBackCount).isBetween(1, 320);
     }
 
+    /** Each extent takes 9 ms with its seek, and the other job's request takes 18 ms. */
+    @Test
+    void submitsShortExtentsOfManyStreamsTogetherBesideStreamingJob() {
+        startStore(disk);
+        store.setCacheLimits(0, MIB, 0);
+        disk.startForeignReader(MIB);
+        clock.runForMillis(3000);
+
+        writeSlots(50, MIB / 8, 50);
+
+        assertThat(measureMillisUntil(() -> store.getUnwrittenBytes() == 0)).isLessThan(600);
+    }
+
     @ParameterizedTest(name = "urgent: {0}")
     @CsvSource({"false, 24000, 32000", "true, 11000, 14000"})
     void dividesTimeBetweenEvictionsReadsAndOtherJob(boolean urgent, long minMillis, long maxMillis) {

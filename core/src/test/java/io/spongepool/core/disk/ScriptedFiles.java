@@ -9,12 +9,14 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.port.SegmentFiles;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -58,7 +60,7 @@ public final class ScriptedFiles implements SegmentFiles {
     final Map<Long, Integer> segmentLengths = new HashMap<>();
     final List<Extent> extents = new ArrayList<>();
     final Set<Long> sealedIds = new HashSet<>();
-    long bytesPerSecond = 100 * MIB;
+    public long bytesPerSecond = 100 * MIB;
     long sizeBytes = 100L << 30;
     /** The written bytes that the free space does not yet reflect. */
     long uncommittedBytes;
@@ -81,6 +83,7 @@ public final class ScriptedFiles implements SegmentFiles {
     private final Map<Long, RangeSet> dirtyRanges = new HashMap<>();
     private final Map<Long, RangeSet> loadingRanges = new HashMap<>();
     private final Map<Long, RangeSet> holes = new HashMap<>();
+    private final Queue<Runnable> exclusiveCalls = new ArrayDeque<>();
     private Counters counters = new Counters(0, 0, 0);
     private long idleNanos;
 
@@ -225,6 +228,29 @@ public final class ScriptedFiles implements SegmentFiles {
         ranges.remove(range);
         transferRange(
                 true, segmentId, dirty ? range : new Range(0, 0), () -> runCall("writeBack", callback, () -> true));
+    }
+
+    @Override
+    public void writeBackExclusively(long segmentId, Range range, Callback<Boolean> callback) {
+        Runnable startNextCall = () -> {
+            exclusiveCalls.remove();
+            Optional.ofNullable(exclusiveCalls.peek()).ifPresent(Runnable::run);
+        };
+        exclusiveCalls.add(() -> writeBack(
+                segmentId,
+                range,
+                Callback.of(
+                        result -> {
+                            startNextCall.run();
+                            callback.onSuccess(result);
+                        },
+                        failure -> {
+                            startNextCall.run();
+                            callback.onFailure(failure);
+                        })));
+        if (exclusiveCalls.size() == 1) {
+            exclusiveCalls.element().run();
+        }
     }
 
     @Override

@@ -28,4 +28,19 @@ class ReleaseBudgetTest extends StoreTestBase {
 
         assertThat(budget.getTargetBytes()).isCloseTo(expectedMib * MIB, withinPercentage(1));
     }
+
+    /** A turn has a quarter of the rate, and half of staging is 64 MiB. */
+    @ParameterizedTest
+    @CsvSource({"100, 600, 50", "200, 600, 64", "300, 600, 0", "100, 13, 50", "100, 12, 0"})
+    void allowsDirectWritesOnlyIfTheirExtentsCanGrow(long diskMibPerSecond, long dirtyLimitMib, long expectedMib) {
+        disk.bytesPerSecond = diskMibPerSecond * MIB;
+        startStore(disk);
+        disk.startForeignReader(MIB);
+        measureMillisUntil(store::isContended);
+        ReleaseBudget budget = new ReleaseBudget(List::of, store);
+
+        budget.setDirtyLimit(dirtyLimitMib * MIB);
+
+        assertThat(budget.getDirectLimitBytes()).isEqualTo(expectedMib * MIB);
+    }
 }
