@@ -66,6 +66,7 @@ final class DeviceScheduler {
     private long dirtyLimitBytes = Long.MAX_VALUE;
     private long nextWriteNanos;
     private boolean delaying;
+    private boolean pausing;
     private boolean probing;
     private boolean directWriteDue;
     private boolean batchOpen;
@@ -175,7 +176,8 @@ final class DeviceScheduler {
                 turn = null;
             }
         }
-        monitor.setBusy(context.getNanos(), writes.pieceCount + reads.pieceCount > 0);
+        // A pause is part of the time that a piece takes, so it lowers the measured rate.
+        monitor.setBusy(context.getNanos(), pausing || writes.pieceCount + reads.pieceCount > 0);
     }
 
     private boolean tryDelayWrite(Turn current) {
@@ -198,7 +200,7 @@ final class DeviceScheduler {
         int pieceCount = (writes.isOverdue() ? 0 : writes.pieceCount) + (reads.isOverdue() ? 0 : reads.pieceCount);
         long bytes = (writes.isOverdue() ? 0 : writes.bytes) + (reads.isOverdue() ? 0 : reads.bytes);
         if (isYieldingToSyncs()) {
-            return pieceCount == 0;
+            return pieceCount == 0 && !pausing;
         }
         long limitBytes = isShared() ? getTurnBytes() : 2L * getPieceBytes();
         return pieceCount < (isShared() ? 1 : 2)
@@ -242,7 +244,9 @@ final class DeviceScheduler {
         boolean write = current.getKind().isWrite();
         Direction direction = getDirection(current);
         int maxBytes = write && isShared() ? (int) remainingTurnBytes : getPieceBytes();
+        long startNanos = context.getNanos();
         int bytes = current.submitPiece(maxBytes, completedBytes -> {
+            pauseIfSyncInProgress(context.getNanos() - startNanos);
             direction.pieceCount--;
             direction.bytes -= completedBytes;
             direction.progressNanos = context.getNanos();
@@ -265,6 +269,17 @@ final class DeviceScheduler {
             }
         }
         return bytes;
+    }
+
+    /** A piece that took two more seeks has waited for a request of an fsync. The pause lets its other two pass. */
+    private void pauseIfSyncInProgress(long pieceNanos) {
+        if (isYieldingToSyncs() && pieceNanos > 3 * PIECE_NANOS && !pausing) {
+            pausing = true;
+            context.scheduler.schedule(2 * PIECE_NANOS, () -> {
+                pausing = false;
+                dispatchPieces();
+            });
+        }
     }
 
     private void chargeTurn(Turn current, long bytes) {

@@ -4,6 +4,7 @@ import static io.spongepool.core.disk.ScriptedFiles.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.core.common.Durations;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,24 @@ class DeviceSchedulerTest extends StoreTestBase {
         measureMillisUntil(() -> evictionCount == 400);
 
         assertThat(disk.maxQueueNanos).as("one seek and one slot").isLessThan(17 * Durations.MILLISECOND);
+    }
+
+    @Test
+    void keepsMedianSyncOfAnotherJobBelow50Millis() {
+        disk.bytesPerSecond = 15 * MIB;
+        disk.flushesPerSecond = 20;
+        startStore(disk);
+        evictSlots(writeSlots(800, 128 << 10, 1), false);
+        measureMillisUntil(store::hasOtherWriters);
+        List<Long> syncMillis = new ArrayList<>();
+        disk.startForeignSyncs(3, syncMillis);
+
+        assertThat(measureMillisUntil(() -> evictionCount == 800))
+                .as("a quarter of the rate")
+                .isLessThan(27_000);
+
+        assertThat(syncMillis.stream().sorted().toList().get(syncMillis.size() / 2))
+                .isLessThan(50);
     }
 
     @ParameterizedTest

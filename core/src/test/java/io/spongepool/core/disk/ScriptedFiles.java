@@ -124,6 +124,20 @@ public final class ScriptedFiles implements SegmentFiles {
         transferRange(false, -1, new Range(0, length), () -> startForeignReader(length));
     }
 
+    /** Starts another job whose syncs are {@code requestCount} short writes in sequence, and are 20 ms apart. */
+    void startForeignSyncs(int requestCount, List<Long> syncMillis) {
+        long startNanos = clock.getNanos();
+        writeForeignBlocks(requestCount, () -> {
+            syncMillis.add((clock.getNanos() - startNanos) / Durations.MILLISECOND);
+            clock.schedule(20 * Durations.MILLISECOND, () -> startForeignSyncs(requestCount, syncMillis));
+        });
+    }
+
+    private void writeForeignBlocks(int blockCount, Runnable onComplete) {
+        Runnable next = blockCount == 1 ? onComplete : () -> writeForeignBlocks(blockCount - 1, onComplete);
+        transferRange(true, -1, new Range(0, DiskStore.BLOCK_BYTES), next);
+    }
+
     /** Queues all dirty pages at once, like the kernel's flusher. */
     void flushDirtyPages() {
         new TreeMap<>(dirtyRanges).forEach((id, ranges) -> {
