@@ -29,7 +29,7 @@ final class DeviceScheduler {
 
     private static final int MAX_PIECE_COUNT = 64;
 
-    /** During a reclaim, writes get this multiple of the reads' time, and of the usual turn. */
+    /** A reclaim's writes get this multiple of the reads' time, of the direct writes' time, and of the usual turn. */
     private static final int URGENT_WEIGHT = 8;
 
     /** Pieces in one direction that are this much later than expected do not hold up the other direction. */
@@ -62,6 +62,8 @@ final class DeviceScheduler {
     private long lastUrgentNanos = Durations.NEVER;
     /** The weighted bytes by which the writes are ahead of the reads. */
     private long writeLeadBytes;
+    /** The bytes that a reclaim writes before the next direct write. */
+    private long urgentCreditBytes;
 
     private long dirtyLimitBytes = Long.MAX_VALUE;
     private long nextWriteNanos;
@@ -219,7 +221,7 @@ final class DeviceScheduler {
         return context.readAhead.startEarlyTurn(this);
     }
 
-    /** A reclaim's write-backs go first. Direct writes and the other required write-backs alternate. */
+    /** Direct writes alternate with required write-backs. During a reclaim they get a small share, so no task stops. */
     private @Nullable Turn selectWrite() {
         boolean aboveThreshold = context.getUnwrittenBytes() - writes.bytes > context.writeBackThresholdBytes;
         boolean earlyWrites = hasEarlyWrites();
@@ -227,11 +229,11 @@ final class DeviceScheduler {
         for (Volume volume : volumes) {
             writeBack = volume.writeBack.selectCandidate(writeBack, aboveThreshold, earlyWrites);
         }
+        Turn direct = context.writer.findDirectTurn(this);
         if (writeBack != null && writeBack.getKind() == Turn.Kind.URGENT_WRITE) {
             lastUrgentNanos = context.getNanos();
-            return writeBack;
+            return direct != null && urgentCreditBytes == 0 ? direct : writeBack;
         }
-        Turn direct = context.writer.findDirectTurn(this);
         return direct != null
                         && (directWriteDue
                                 || writeBack == null
@@ -243,7 +245,9 @@ final class DeviceScheduler {
     private int submitPiece(Turn current) {
         boolean write = current.getKind().isWrite();
         Direction direction = getDirection(current);
-        int maxBytes = write && isShared() ? (int) remainingTurnBytes : getPieceBytes();
+        // A direct write has one piece in the device, and a reclaim would take the turn after it.
+        boolean wholeTurn = isShared() ? write : isReclaiming() && current.getKind() == Turn.Kind.WRITE;
+        int maxBytes = wholeTurn ? (int) remainingTurnBytes : getPieceBytes();
         long startNanos = context.getNanos();
         int bytes = current.submitPiece(maxBytes, completedBytes -> {
             pauseIfSyncInProgress(context.getNanos() - startNanos);
@@ -286,6 +290,10 @@ final class DeviceScheduler {
         long weight = isReclaiming() ? URGENT_WEIGHT : 1;
         writeLeadBytes += current.getKind().isWrite() ? bytes : -weight * bytes;
         writeLeadBytes = Math.max(-weight * getTurnBytes(), Math.min(weight * getTurnBytes(), writeLeadBytes));
+        if (current.getKind().isWrite()) {
+            urgentCreditBytes += current.getKind() == Turn.Kind.URGENT_WRITE ? -bytes : weight * bytes;
+            urgentCreditBytes = Math.max(0, Math.min(weight * getTurnBytes(), urgentCreditBytes));
+        }
     }
 
     private boolean hasReads() {

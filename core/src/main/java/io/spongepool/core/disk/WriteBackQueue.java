@@ -202,9 +202,8 @@ final class WriteBackQueue {
         int offset = slots.get(0).range.offset();
         Range range = new Range(offset, slots.get(slots.size() - 1).range.getEnd() - offset);
         int bytes = slots.stream().mapToInt(slot -> slot.range.length()).sum();
-        // Exclusive calls run serially, so the further short extents of a batch must not use them.
-        boolean exclusive = volume.device.isShared()
-                && (callCount == 0 || !volume.device.isBatchOpen() || bytes >= volume.device.getTurnBytes() / 2);
+        // Exclusive calls run serially, so a short extent uses one only if no call is in progress.
+        boolean exclusive = volume.device.isShared() && (callCount == 0 || bytes >= volume.device.getTurnBytes() / 2);
         callCount++;
         volume.writeBacks.<Boolean>runCall(
                 exclusive

@@ -132,19 +132,24 @@ class DeviceSchedulerTest extends StoreTestBase {
         assertThat(disk.payloadCount).isZero();
     }
 
-    @Test
-    void finishesReclaimBeforeDirectWrites() {
+    @ParameterizedTest(name = "{0} streams")
+    @ValueSource(ints = {5, 500})
+    void givesDirectWritesSmallSteadyShareDuringReclaim(int streamCount) {
         startStore(disk);
         disk.startForeignReader(8 * MIB);
         clock.runForMillis(3000);
-        evictSlots(writeSlots(500, MIB, 5), true);
+        evictSlots(writeSlots(2000, MIB, streamCount), true);
         clock.runForMillis(0);
-        List<Long> addresses = writeSlotsDirectly(500, 5);
+        List<Long> addresses = writeSlotsDirectly(1000, 5);
 
-        measureMillisUntil(() -> !addresses.isEmpty());
+        while (evictionCount < 2000) {
+            int previousCount = addresses.size();
+            assertThat(measureMillisUntil(() -> addresses.size() > previousCount || evictionCount == 2000))
+                    .as("the wait for the next direct write")
+                    .isLessThan(4000);
+        }
 
-        assertThat(evictionCount).isEqualTo(500);
-        measureMillisUntil(() -> addresses.size() == 500);
+        assertThat(addresses).as("about an eighth of the reclaim's slots").hasSizeBetween(150, 450);
     }
 
     @Test
