@@ -117,3 +117,22 @@ system calls below `SegmentStore`. What the stricter checks and the real store f
 The exact audit of lent bytes found nothing. The lowered thresholds of `HerdTest` (1.5 times the naive choice) and
 `LenderBalanceTest` (80 peers) hold again with the pool sizes that those tests had before. With the later sizes, the naive
 choice is relieved by the owners' own disks (ratio 1.4), and a larger lend limit needs fewer replacements (75 peers).
+
+## Seed 141537, and a check that was weakened
+
+At 6845ee8 this seed failed P3's "has not started to evict after 2 s". 4484093 then counted the end of any earlier eviction as a
+start. That was wrong: one old eviction that completes would hide a reclaim that never begins. 5417efc restored the check.
+
+A trace of the evictions at 6845ee8 shows the cause. The lender had 6.4 MB of chunks that had been read on their way out of memory
+when a reclaim asked for 5.7 MB. `CachedSlots` subtracts those, so it started no other. Its memory fell by a chunk every 143 ms, the full rate
+of its disk, from 110 ms after the request. So the promise held in this seed, and the check is stricter than the promise.
+
+Nothing was fixed. The seed has passed since 31bb6ad only because its events changed, and another seed can fail in the same way. A
+weakness remains behind it: such evictions are not urgent, so beside reads they get half of the disk's time and not eight ninths. The remedy
+is to make them urgent at a reclaim, and not to change the check.
+
+## A constant that did not scale
+
+Beside a reader, the simulated disk wrote 1 MiB for each of the reader's requests. That was calibrated at 15 MiB/s, where
+1 MiB takes about the 75 ms at which the kernel's write-back throttling aims. At 150 MiB/s it left buffered writes 23% of the
+disk, while the estimate for local files kept its share of 48%. Both now follow from the 75 ms; [task-order.md](task-order.md#busy-disks-at-true-size) has the figures.

@@ -122,7 +122,8 @@ In `peak` each disk is busy for 28 s, and the last read takes the other 7. More 
 `true-peak 500 hints` at e8b69d9, with the production scheduler, took 50 minutes and a heap of 20 GB. The slowest tasks took 319 s
 (3.40x) and the mean one 188 s (3.88x); the worst task gained 3.08x. The disks wrote 1.06 bytes for each spilled one and read under 0.01.
 The busiest lender had 1.06 times the mean, and a node had at most 184 peers. Busy disks have run only with 50 workers, at 6ec041e:
-1,019 (799) s, which is 1.93x (1.69x). Even the fastest task took 411 s, so the order hardly works there. The cause is not known.
+1,019 (799) s, which is 1.93x (1.69x). Even the fastest task took 411 s, so the order seemed hardly to work there. The cause was
+[in the simulator](#busy-disks-at-true-size).
 
 | Scenario | Simulator | Testbed | Too fast by |
 |---|---|---|---|
@@ -132,6 +133,22 @@ The busiest lender had 1.06 times the mean, and a node had at most 184 peers. Bu
 
 In the testbed's `peak`, the disks seek 24,000 times against 15,000, and owners read 1.1 GiB back. Those are 1.4 and 1.3 s of every
 disk, and so two thirds of the difference. The simulator still has no CPU cost and no short circuit.
+
+## Busy disks at true size
+
+Wrong guess: a constant of the placement or of the order. The simulator [gave buffered writes too little](simulator.md#a-constant-that-did-not-scale) of a
+fast busy disk. No production code changed. `true-busy-peak` with hints, one seed:
+
+| Model | Workers | Slowest (mean), s | Speedup | Fastest task, s | Seeks |
+|---|---|---|---|---|---|
+| 1 MiB for each read | 15 | 813 (546) | 2.28 (2.48) | 233 | 818,000 |
+| 75 ms for each read | 15 | 343 (232) | 3.38 (3.64) | 91 | 106,000 |
+| | 50 | 369 (225) | 3.34 (3.76) | 51 | |
+
+The new speedups are against a faster baseline, with 77% of the disk. Two runs on the testbed at 150 MiB/s support the model. Local files in
+`busy-disk-small` wrote at 111 MiB/s and read at 115, which is 75%. With three busy lenders in that scenario, they
+transferred 97 MiB for each second of disk time that they caused, and their jobs lost about 70% of the time. So lenders get about twice
+what the old model gave them, but probably less than the new one's 112 MiB/s, and 3.3x is an upper estimate.
 
 ## Faults at the reduced peak
 
