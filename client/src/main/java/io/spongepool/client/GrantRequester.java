@@ -56,15 +56,30 @@ final class GrantRequester {
         return result;
     }
 
-    /** Asks for a larger grant without waiting for it. Cheap if a request is pending or was denied. */
+    /** Asks for a larger grant without waiting for it. It never waits for the lock, since the next write calls it again. */
     void requestGrant() {
-        if (pendingRequest == null && System.nanoTime() - retryNanos >= 0 && store.canGrow()) {
-            sendUpdate(true);
+        if (pendingRequest == null && System.nanoTime() - retryNanos >= 0 && store.canGrow() && lock.tryLock()) {
+            try {
+                markWriting();
+                reportUsage();
+            } finally {
+                lock.unlock();
+            }
         }
     }
 
     void reportUsage() {
-        sendUpdate(false);
+        lock.lock();
+        try {
+            if (pendingRequest == null) {
+                submitUpdate();
+                connection.sendNow();
+            } else {
+                outdated = true;
+            }
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** Waits until the limit exceeds {@code limitBytes} or the node has denied that. */
@@ -112,23 +127,6 @@ final class GrantRequester {
         writing = false;
         pendingRequest = null;
         submitChangedUsage();
-    }
-
-    private void sendUpdate(boolean forWrite) {
-        lock.lock();
-        try {
-            if (forWrite) {
-                markWriting();
-            }
-            if (pendingRequest == null) {
-                submitUpdate();
-                connection.sendNow();
-            } else {
-                outdated = true;
-            }
-        } finally {
-            lock.unlock();
-        }
     }
 
     private void awaitProgress() throws IOException {

@@ -56,6 +56,7 @@ final class LocalStore {
     private final String namePrefix;
     private final long initialBytes;
     private final AtomicLong writtenBytes = new AtomicLong();
+    private final AtomicLong createdSegmentCount = new AtomicLong();
     private final List<LocalSegment> segments = new ArrayList<>();
     private volatile long limitBytes;
     private volatile long maxBytes;
@@ -64,7 +65,6 @@ final class LocalStore {
     private volatile int writerCount = 1;
     private volatile boolean closed;
     private long bufferBytes;
-    private int segmentNumber;
 
     LocalStore(Path socket, String namePrefix) {
         this.socket = socket;
@@ -116,6 +116,11 @@ final class LocalStore {
         return grantedBytes - getSmallFileReserveBytes() - usedBytes >= PAGE_BYTES;
     }
 
+    /** A new JVM needs about as long to connect as to write the rest of the initial grant. */
+    boolean needsConnection() {
+        return writerCount * allocatedBytes >= initialBytes / 8 && canGrow();
+    }
+
     boolean isGrantRunningOut() {
         return isLargeSpill() && limitBytes - allocatedBytes < getGrantStepBytes() / 2 && canGrow();
     }
@@ -131,24 +136,40 @@ final class LocalStore {
      * Returns between one and {@code maxPageCount} pages for the bytes at {@code position}, or null if the grant is used
      * up or the disks fail. Only a {@code small} file may take the end of the grant.
      */
-    synchronized @Nullable LocalExtent allocateExtent(long position, int maxPageCount, boolean small) {
-        if (isSuspended()) {
+    @Nullable
+    LocalExtent allocateExtent(long position, int maxPageCount, boolean small) {
+        LocalExtent extent = allocatePages(null, position, maxPageCount, small);
+        if (extent != null || isSuspended() || countGrowthPages(small) <= 0) {
+            return extent;
+        }
+        // Outside the monitor, since all other writers would wait for these system calls.
+        LocalSegment segment = createSegment();
+        extent = segment == null ? null : allocatePages(segment, position, maxPageCount, small);
+        if (segment != null && extent == null) {
+            segment.delete();
+        }
+        return extent;
+    }
+
+    /** Allocates from {@code newSegment}, which it adds unless it returns null, or else from an existing segment. */
+    private synchronized @Nullable LocalExtent allocatePages(
+            @Nullable LocalSegment newSegment, long position, int maxPageCount, boolean small) {
+        if (closed || (newSegment == null && isSuspended())) {
             return null;
         }
-        long reserveBytes = small ? 0 : getSmallFileReserveBytes();
-        long growthPageCount = (getLimitBytes() - reserveBytes - allocatedBytes) / PAGE_BYTES;
+        long growthPageCount = countGrowthPages(small);
         long filePage = position / PAGE_BYTES;
         // Where the page cache has large folios, a write that is not aligned to its length takes 1.5 times as long.
         int alignment = maxPageCount < MIN_ALIGNED_PAGES || growthPageCount < 2 * MAX_ALIGNED_PAGES
                 ? 1
                 : Math.min(MAX_ALIGNED_PAGES, Integer.highestOneBit(maxPageCount));
         boolean mayGrow = growthPageCount > 0;
-        LocalSegment segment =
-                selectSegment(filePage, alignment, mayGrow, mayGrow && segments.size() < MAX_EXCLUSIVE_SEGMENTS);
-        if (segment == null && mayGrow) {
-            segment = createSegment();
-            // The temporary directory has a lower limit.
-            growthPageCount = Math.min(growthPageCount, (maxBytes - allocatedBytes) / PAGE_BYTES);
+        LocalSegment segment = null;
+        if (newSegment == null) {
+            segment = selectSegment(filePage, alignment, mayGrow, mayGrow && segments.size() < MAX_EXCLUSIVE_SEGMENTS);
+        } else if (mayGrow) {
+            segment = newSegment;
+            segments.add(segment);
         }
         if (segment == null) {
             return null;
@@ -220,6 +241,10 @@ final class LocalStore {
         return closed || System.nanoTime() - failureNanos < FAILURE_BACKOFF_NANOS;
     }
 
+    private long countGrowthPages(boolean small) {
+        return (getLimitBytes() - (small ? 0 : getSmallFileReserveBytes()) - allocatedBytes) / PAGE_BYTES;
+    }
+
     private boolean isLargeSpill() {
         return writerCount * allocatedBytes >= initialBytes / 2;
     }
@@ -266,7 +291,8 @@ final class LocalStore {
 
     /** Uses the node's directories in turn. Segments grow with the spill, which keeps their descriptors few. */
     private @Nullable LocalSegment createSegment() {
-        String name = namePrefix + "-" + segmentNumber++;
+        int number = (int) createdSegmentCount.getAndIncrement();
+        String name = namePrefix + "-" + number;
         // The node withdraws the directories of failed and full disks.
         List<String> directories = InitialGrant.readFile(socket).directories();
         // The kernel limits the dirty pages of each disk, so even a small spill is spread over all of them.
@@ -275,49 +301,51 @@ final class LocalStore {
         int pageCount = (int) (Long.highestOneBit(bytes) / PAGE_BYTES);
         for (int count = 0; count < directories.size(); count++) {
             String directory =
-                    directories.get(Math.floorMod(namePrefix.hashCode() + segmentNumber + count, directories.size()));
-            if (tryAddSegment(new File(directory, name), pageCount, true)) {
-                return segments.get(segments.size() - 1);
+                    directories.get(Math.floorMod(namePrefix.hashCode() + number + count, directories.size()));
+            LocalSegment segment = tryCreateSegment(new File(directory, name), pageCount, true);
+            if (segment != null) {
+                // A small spill has one segment, and is spared the look-up of the file system.
+                if (allocatedBytes > 0) {
+                    segment.preventSpeculativeAllocation();
+                }
+                return segment;
             }
         }
         // Others can list this directory, so the name must not have the secret.
         String temporaryName =
                 "spongepool-" + Integer.toHexString(name.hashCode()) + Long.toHexString(System.nanoTime());
-        if (allocatedBytes < InitialGrant.MAX_TEMPORARY_BYTES && tryAddTemporarySegment(temporaryName, pageCount)) {
+        LocalSegment segment = allocatedBytes < InitialGrant.MAX_TEMPORARY_BYTES
+                ? tryCreateTemporarySegment(temporaryName, pageCount)
+                : null;
+        if (segment == null) {
+            recordFailure(null);
+        } else {
             maxBytes = Math.min(maxBytes, InitialGrant.MAX_TEMPORARY_BYTES);
-            return segments.get(segments.size() - 1);
         }
-        recordFailure(null);
-        return null;
+        return segment;
     }
 
     /** Creates the file in a private directory, so that no other user can open it before it is unlinked. */
-    private boolean tryAddTemporarySegment(String name, int pageCount) {
+    private static @Nullable LocalSegment tryCreateTemporarySegment(String name, int pageCount) {
         File directory = new File(System.getProperty("java.io.tmpdir"), name);
         if (!directory.mkdir()) {
-            return false;
+            return null;
         }
         try {
-            return directory.setExecutable(false, false)
+            boolean isPrivate = directory.setExecutable(false, false)
                     && directory.setExecutable(true, true)
-                    && directory.list().length == 0
-                    && tryAddSegment(new File(directory, "segment"), pageCount, false);
+                    && directory.list().length == 0;
+            return isPrivate ? tryCreateSegment(new File(directory, "segment"), pageCount, false) : null;
         } finally {
             directory.delete();
         }
     }
 
-    private boolean tryAddSegment(File path, int pageCount, boolean shared) {
+    private static @Nullable LocalSegment tryCreateSegment(File path, int pageCount, boolean shared) {
         try {
-            LocalSegment segment = new LocalSegment(path, pageCount, shared);
-            // A small spill has one segment, and is spared the look-up of the file system.
-            if (!segments.isEmpty()) {
-                segment.preventSpeculativeAllocation();
-            }
-            segments.add(segment);
-            return true;
+            return new LocalSegment(path, pageCount, shared);
         } catch (IOException e) {
-            return false; // As in a container that does not mount the directory.
+            return null; // As in a container that does not mount the directory.
         }
     }
 }

@@ -210,13 +210,11 @@ public final class SpillSession implements Closeable {
 
     /** Has the grant raised before the task reaches it. Call it after the store has grown. */
     void extendGrantEarly() {
-        if (store.isGrantRunningOut()) {
-            NodeSession current = node;
-            if (current == null) {
-                LockSupport.unpark(registrar);
-            } else {
-                current.grants.requestGrant();
-            }
+        NodeSession current = node;
+        if (current == null && store.needsConnection()) {
+            LockSupport.unpark(registrar);
+        } else if (current != null && store.isGrantRunningOut()) {
+            current.grants.requestGrant();
         }
     }
 
