@@ -25,7 +25,7 @@ final class ClientMemory {
     private static final int MAX_SPARE_SEGMENTS = 2;
 
     private static final int RESERVE_BYTES_PER_SESSION = 128 << 10;
-    private static final long IDLE_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    static final long IDLE_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A shared segment that has been empty for less is probably between two transfers. */
     private static final long MIN_SHARED_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -47,6 +47,9 @@ final class ClientMemory {
     int sessionCount;
 
     int privateBytes;
+
+    /** The segments of all {@link UnmappedSegmentPool}s, which are outside {@link #limitBytes}. */
+    int unmappedSegmentCount;
 
     private final SegmentPool privatePool = new SegmentPool(this);
     private final List<Segment> segments = new ArrayList<>();
@@ -267,7 +270,7 @@ final class ClientMemory {
             return false;
         }
         try {
-            addSegment(new Segment(privatePool, ByteBuffer.allocateDirect(ProtocolLimits.SEGMENT_BYTES), -1));
+            addSegment(new Segment(privatePool, ByteBuffer.allocateDirect(ProtocolLimits.SEGMENT_BYTES), null, -1));
             return true;
         } catch (OutOfMemoryError e) {
             // Each failure costs a full garbage collection, so the streams share what they have from now on.
@@ -285,9 +288,7 @@ final class ClientMemory {
     private boolean freeEmptySegment(boolean privateMemory, long idleNanos) {
         for (int index = segments.size() - 1; index >= 0; index--) {
             Segment segment = segments.get(index);
-            if (segment.isEmpty()
-                    && segment.pool.equals(privatePool) == privateMemory
-                    && System.nanoTime() - segment.emptySinceNanos >= idleNanos) {
+            if (segment.pool.equals(privatePool) == privateMemory && segment.isIdleFor(idleNanos)) {
                 segment.pool.freeSegment(segment);
                 return true;
             }

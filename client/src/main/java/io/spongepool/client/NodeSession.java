@@ -1,6 +1,7 @@
 package io.spongepool.client;
 
 import io.spongepool.protocol.ErrorCode;
+import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.SessionId;
@@ -9,6 +10,7 @@ import io.spongepool.protocol.SessionRequest;
 import io.spongepool.protocol.TierBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -36,6 +38,11 @@ final class NodeSession {
     final BlockFormat blockFormat;
     final SharedSegmentPool appendPool;
     final SharedSegmentPool readPool;
+    final UnmappedSegmentPool unmappedPool;
+
+    /** The indexes that the pools use in the node's table of the connection. */
+    final BitSet segmentIndexes = new BitSet();
+
     final GrantRequester grants;
     final ReadAheadQueue readAhead = new ReadAheadQueue();
     final HeadPrefetcher heads = new HeadPrefetcher();
@@ -45,6 +52,9 @@ final class NodeSession {
 
     /** The capacity of the session's buffers that are not in shared memory. */
     int privateBytes;
+
+    /** The ranges that streams have in {@link #unmappedPool}. */
+    int unmappedReadCount;
 
     /** The sum of {@link NodeFile#unconfirmedBytes}. */
     int unconfirmedBytes;
@@ -85,8 +95,9 @@ final class NodeSession {
         identity = new SessionRequest(id, random.getLong(), random.getLong(), session.taskName, containerId).encode();
         blockFormat = new BlockFormat(id);
         connection = new NodeConnection(session.socket, lock);
-        appendPool = new SharedSegmentPool(this, true);
-        readPool = new SharedSegmentPool(this, false);
+        appendPool = new SharedSegmentPool(this, FrameHeader.WRITABLE);
+        readPool = new SharedSegmentPool(this, 0);
+        unmappedPool = new UnmappedSegmentPool(this);
         grants = new GrantRequester(session, connection);
     }
 
@@ -365,6 +376,8 @@ final class NodeSession {
         public void onDisconnect() {
             appendPool.retireSegments();
             readPool.retireSegments();
+            unmappedPool.retireSegments();
+            segmentIndexes.clear();
         }
 
         @Override
@@ -375,6 +388,7 @@ final class NodeSession {
         @Override
         public void onTick() {
             memory.freeIdleSegments();
+            unmappedPool.freeIdleSegments();
             if (registered && !closed) {
                 grants.onTick();
             }

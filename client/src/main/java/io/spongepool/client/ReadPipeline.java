@@ -27,7 +27,10 @@ final class ReadPipeline extends BufferHolder {
     private final CRC32 crc = new CRC32();
     private final long endOffset;
 
-    /** Consecutive ranges that start at block boundaries. This and the next fields are guarded by the memory's lock. */
+    /**
+     * Consecutive ranges that start at block boundaries. The first may be a copy of a part of an unmapped second. This and
+     * the next fields are guarded by the memory's lock.
+     */
     private final Deque<ReadRequest> reads = new ArrayDeque<>(4);
 
     private int heldBytes;
@@ -93,7 +96,7 @@ final class ReadPipeline extends BufferHolder {
                 awaitRange(blockOffset, position + callBytes, mismatch);
             }
             if (!verifyBlock(requireNonNull(current), blockOffset)) {
-                boolean repeated = (current.flags & FrameHeader.VERIFY) != 0;
+                boolean repeated = (current.accessFlags & FrameHeader.VERIFY) != 0;
                 evictBuffers();
                 if (repeated) {
                     throw new DataUnavailableException("Checksum mismatch in " + file + " at position "
@@ -117,6 +120,15 @@ final class ReadPipeline extends BufferHolder {
         int nextCallBytes = runEndOffset == 0 ? callBytes : callBytes & -PAGE_BYTES;
         long limitOffset = runEndOffset + Math.max(nextCallBytes, Math.max(rangeBytes, targetBytes - rangeBytes));
         boolean byCall = isLongCall(callBytes, targetBytes);
+        int unmappedBytes = byCall ? 0 : session.unmappedPool.getRangeBytes();
+        if (unmappedBytes > 0) {
+            if (submitUnmappedRead(unmappedBytes, callBytes)) {
+                return true;
+            }
+            if (session.unmappedPool.requestSegment()) {
+                return false;
+            }
+        }
         if (byCall) {
             limitOffset =
                     Math.min(BlockFormat.toOffset(callEndPosition + callBytes), runEndOffset + MAX_READ_AHEAD_BYTES);
@@ -159,7 +171,7 @@ final class ReadPipeline extends BufferHolder {
                 discardReads(read.getEndOffset());
             }
             if (page != null) {
-                ReadRequest rest = createRead(blockOffset, remainingBytes, page, read.flags);
+                ReadRequest rest = createRead(blockOffset, remainingBytes, page, read.accessFlags);
                 rest.complete = true;
                 reads.addFirst(rest);
             }
@@ -215,13 +227,14 @@ final class ReadPipeline extends BufferHolder {
                     submitFirstRead(blockOffset, callEndOffset, verify);
                 }
                 ReadRequest read = reads.getFirst();
+                if (read.isUnmapped()) {
+                    loadUnmappedPages(read, blockOffset);
+                    continue;
+                }
                 runOffset = read.offset;
                 runEndOffset = read.getEndOffset();
                 submitFollowingReads(read, callEndOffset);
-                while (!read.complete) {
-                    connection.awaitProgress();
-                    file.checkUsable();
-                }
+                awaitReply(read);
                 if (read.failure == null) {
                     current = read;
                     view = requireNonNull(read.buffer).createView(read.length);
@@ -235,6 +248,70 @@ final class ReadPipeline extends BufferHolder {
             }
         } finally {
             memory.lock.unlock();
+        }
+    }
+
+    private void awaitReply(ReadRequest read) throws IOException {
+        while (!read.complete) {
+            connection.awaitProgress();
+            file.checkUsable();
+        }
+    }
+
+    /** Requests {@code bytes} unless a following range covers the next call. Returns false if no buffer is free. */
+    private boolean submitUnmappedRead(int bytes, int callBytes) {
+        long offset = getNextOffset(runEndOffset);
+        if (offset >= endOffset
+                || offset >= Math.max(runEndOffset + 1, BlockFormat.toOffset(callEndPosition + callBytes))) {
+            return true;
+        }
+        int length = limitLength(offset, bytes);
+        TransferBuffer buffer = session.unmappedPool.allocateBuffer(session, TransferBuffer.countPages(length));
+        if (buffer != null) {
+            session.submitTransfer(addRead(offset, length, buffer, 0));
+        }
+        return buffer != null;
+    }
+
+    /**
+     * Moves the pages from {@code blockOffset} on, up to the stream's share, from the first range to a private one before
+     * it. After a failure the stream has no ranges.
+     */
+    private void loadUnmappedPages(ReadRequest read, long blockOffset) throws IOException {
+        awaitReply(read);
+        TransferBuffer source = requireNonNull(read.buffer);
+        int maxBytes = (int)
+                Math.min(read.getEndOffset() - blockOffset, Math.max(PAGE_BYTES, Integer.highestOneBit(shareBytes)));
+        TransferBuffer pages = read.failure == null ? memory.awaitBuffer(this, session.readPool, maxBytes) : null;
+        // The wait may have evicted this stream.
+        if (pages == null || !read.equals(reads.peekFirst())) {
+            if (pages != null) {
+                pages.release();
+            }
+            discardReads(-1);
+            return;
+        }
+        ReadRequest copy = createRead(blockOffset, Math.min(maxBytes, pages.getCapacity()), pages, 0);
+        copy.complete = true;
+        boolean exhausted = copy.getEndOffset() == read.getEndOffset();
+        if (exhausted) {
+            reads.removeFirst();
+        }
+        reads.addFirst(copy);
+        boolean copied = false;
+        memory.lock.unlock();
+        try {
+            copied = UnmappedSegmentPool.tryReadBytes(
+                    source, (int) (blockOffset - read.offset), pages.createView(copy.length));
+        } finally {
+            memory.lock.lock();
+            if (exhausted) {
+                read.discard();
+            }
+            if (!copied) {
+                source.segment.failed = true;
+                discardReads(-1);
+            }
         }
     }
 
@@ -259,9 +336,10 @@ final class ReadPipeline extends BufferHolder {
 
     /** Requests the rest of the call, and read-ahead for this and other streams if the access is sequential. */
     private void submitFollowingReads(ReadRequest first, long callEndOffset) {
-        if (runEndOffset < endOffset && (first.flags & FrameHeader.VERIFY) == 0) {
-            submitRanges(Math.min(callEndOffset, runOffset + MAX_READ_AHEAD_BYTES / 2), lastCallBytes, first.flags);
-            if (first.flags == 0) {
+        if (runEndOffset < endOffset && (first.accessFlags & FrameHeader.VERIFY) == 0) {
+            submitRanges(
+                    Math.min(callEndOffset, runOffset + MAX_READ_AHEAD_BYTES / 2), lastCallBytes, first.accessFlags);
+            if (first.accessFlags == 0) {
                 session.readAhead.addReader(this);
             }
         }
@@ -340,19 +418,20 @@ final class ReadPipeline extends BufferHolder {
 
     private ReadRequest addRead(long offset, int length, TransferBuffer buffer, int flags) {
         ReadRequest read = createRead(offset, length, buffer, flags);
+        read.flags = flags | session.unmappedPool.recordRequest(file.id);
         reads.addLast(read);
         return read;
     }
 
     private ReadRequest createRead(long offset, int length, TransferBuffer buffer, int flags) {
-        ReadRequest read = new ReadRequest(memory);
-        read.flags = flags;
+        ReadRequest read = new ReadRequest(session, flags);
         read.fileId = file.id;
         read.offset = offset;
         read.length = length;
         read.buffer = buffer;
-        heldBytes += buffer.getCapacity();
-        memory.readBytes += buffer.getCapacity();
+        heldBytes += read.getChargedBytes();
+        memory.readBytes += read.getChargedBytes();
+        session.unmappedReadCount += read.isUnmapped() ? 1 : 0;
         return read;
     }
 
@@ -377,7 +456,7 @@ final class ReadPipeline extends BufferHolder {
         verifiedOffset = -1;
         while (!reads.isEmpty() && !reads.getFirst().containsOffset(keptOffset)) {
             ReadRequest read = reads.removeFirst();
-            heldBytes -= requireNonNull(read.buffer).getCapacity();
+            heldBytes -= read.getChargedBytes();
             read.discard();
         }
     }
@@ -386,16 +465,29 @@ final class ReadPipeline extends BufferHolder {
         /** Whether it was sent before the stream needed it. Its failure may then be out of date, so it is retried. */
         boolean speculative = true;
 
-        private final ClientMemory memory;
+        /** The flags that describe the stream's access; 0 if that is sequential. */
+        final int accessFlags;
+
+        private final NodeSession session;
         private boolean discarded;
 
-        ReadRequest(ClientMemory memory) {
+        ReadRequest(NodeSession session, int accessFlags) {
             super(MessageType.READ);
-            this.memory = memory;
+            this.session = session;
+            this.accessFlags = accessFlags;
         }
 
         long getEndOffset() {
             return offset + length;
+        }
+
+        boolean isUnmapped() {
+            return requireNonNull(buffer).segment.file != null;
+        }
+
+        /** Returns the bytes that count toward the JVM's limit. */
+        int getChargedBytes() {
+            return isUnmapped() ? 0 : requireNonNull(buffer).getCapacity();
         }
 
         boolean containsOffset(long fileOffset) {
@@ -419,8 +511,9 @@ final class ReadPipeline extends BufferHolder {
         @Override
         void onComplete() {
             if (discarded) {
-                memory.readBytes -= requireNonNull(buffer).getCapacity();
-                buffer.release();
+                session.memory.readBytes -= getChargedBytes();
+                session.unmappedReadCount -= isUnmapped() ? 1 : 0;
+                requireNonNull(buffer).release();
             }
         }
     }

@@ -2,7 +2,9 @@ package io.spongepool.client;
 
 import io.spongepool.protocol.ProtocolLimits;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** One mebibyte of off-heap memory, private or shared with a node, and its free pages. Guarded by the memory's lock. */
 final class Segment {
@@ -12,11 +14,17 @@ final class Segment {
     final SegmentPool pool;
     final ByteBuffer bytes;
 
+    /** The node's file if it is not mapped. {@link #bytes} is then empty. */
+    final @Nullable FileChannel file;
+
     /** The index in the node's table of the connection, or -1 for private memory. */
     final int sharedIndex;
 
     /** Whether the connection that shared the memory is lost. Its node may still access it, so nothing is allocated. */
     boolean retired;
+
+    /** Whether a read of {@link #file} has failed. Nothing is allocated, so the segment is freed as an idle one. */
+    boolean failed;
 
     long emptySinceNanos = System.nanoTime();
 
@@ -26,7 +34,8 @@ final class Segment {
     /** No run of free pages is longer. */
     private int maxRunLength = PAGE_COUNT;
 
-    Segment(SegmentPool pool, ByteBuffer bytes, int sharedIndex) {
+    Segment(SegmentPool pool, ByteBuffer bytes, @Nullable FileChannel file, int sharedIndex) {
+        this.file = file;
         this.pool = pool;
         this.bytes = bytes;
         this.sharedIndex = sharedIndex;
@@ -40,9 +49,13 @@ final class Segment {
         return usedPageCount == 0;
     }
 
+    boolean isIdleFor(long nanos) {
+        return isEmpty() && System.nanoTime() - emptySinceNanos >= nanos;
+    }
+
     /** Returns the first page of the lowest free run of {@code pageCount}, or -1. */
     int allocatePages(int pageCount) {
-        if (pageCount > maxRunLength) {
+        if (pageCount > maxRunLength || failed) {
             return -1;
         }
         for (int startPage = usedPages.nextClearBit(0); startPage + pageCount <= PAGE_COUNT; ) {

@@ -15,7 +15,8 @@ class SegmentPool {
         this.memory = memory;
     }
 
-    final @Nullable TransferBuffer allocateBuffer(NodeSession session, int pageCount) {
+    @Nullable
+    TransferBuffer allocateBuffer(NodeSession session, int pageCount) {
         for (int index = 0; index < segments.size(); index++) {
             int startPage = segments.get(index).allocatePages(pageCount);
             if (startPage >= 0) {
@@ -28,6 +29,10 @@ class SegmentPool {
     /** Frees or unmaps an empty segment. */
     void freeSegment(Segment segment) {
         segments.remove(segment);
+        releaseMemory(segment);
+    }
+
+    void releaseMemory(Segment segment) {
         memory.removeSegment(segment);
         DirectMemory.freeBuffer(segment.bytes);
     }

@@ -8,19 +8,19 @@ import io.spongepool.protocol.WireText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory that a session shares with its node for one direction. It grows on demand, one segment at a time. A task
+ * The memory that a session shares with its node for one direction. It grows on demand. A task
  * that cannot open the node's files, as in a container without that mount, does without. Guarded by the memory's lock.
  */
-final class SharedSegmentPool extends SegmentPool {
+class SharedSegmentPool extends SegmentPool {
     /** Up to here, a session's transfers cost less on the stream than the page faults of a segment. */
     private static final long THRESHOLD_BYTES = 1 << 20;
 
@@ -28,22 +28,24 @@ final class SharedSegmentPool extends SegmentPool {
 
     final NodeSession session;
     private final NodeConnection connection;
-    private final boolean forAppends;
-    private final BitSet usedIndexes = new BitSet();
-    private boolean growing;
+
+    /** The flags of CREATE_SEGMENT. */
+    private final int createFlags;
+
+    private int pendingCount;
     private boolean unmappable;
     private boolean refused;
     private long refusalNanos;
 
-    SharedSegmentPool(NodeSession session, boolean forAppends) {
+    SharedSegmentPool(NodeSession session, int createFlags) {
         super(session.memory);
         this.session = session;
         this.connection = session.connection;
-        this.forAppends = forAppends;
+        this.createFlags = createFlags;
     }
 
     boolean isGrowing() {
-        return growing;
+        return pendingCount > 0;
     }
 
     /** Returns the pool's size if the node has recently refused more, and otherwise 0. */
@@ -51,22 +53,28 @@ final class SharedSegmentPool extends SegmentPool {
         return isRefused() ? segments.size() * ProtocolLimits.SEGMENT_BYTES : 0;
     }
 
+    @Override
+    @Nullable
+    TransferBuffer allocateBuffer(NodeSession owner, int pageCount) {
+        return isSuspended() ? null : super.allocateBuffer(owner, pageCount);
+    }
+
     /** Asks the node for a segment if that is possible, and returns whether one is on its way. */
     boolean requestSegment() {
-        if (!growing
+        while (pendingCount < getMaxPendingCount()
                 && !unmappable
+                && !isSuspended()
                 && session.transferredBytes >= THRESHOLD_BYTES
                 && connection.getVersion() >= ProtocolVersion.SEGMENTS_VERSION
                 && !isRefused()
-                && memory.reserveSharedSegment()) {
-            growing = true;
-            int slot = usedIndexes.nextClearBit(0);
-            usedIndexes.set(slot);
-            // The two pools of a connection use the even and the odd indexes.
-            connection.submitRequest(new CreateRequest(2 * slot + (forAppends ? 0 : 1)));
+                && reserveSegment()) {
+            pendingCount++;
+            int index = session.segmentIndexes.nextClearBit(0);
+            session.segmentIndexes.set(index);
+            connection.submitRequest(new CreateRequest(index));
             connection.scheduleSend();
         }
-        return growing;
+        return isGrowing();
     }
 
     /** Stops sharing, because shared memory belongs to one connection. Buffers keep their contents. */
@@ -78,7 +86,6 @@ final class SharedSegmentPool extends SegmentPool {
             }
         }
         segments.clear();
-        usedIndexes.clear();
         unmappable = false;
     }
 
@@ -90,12 +97,39 @@ final class SharedSegmentPool extends SegmentPool {
         }
     }
 
+    /** Returns how many segments may be requested at once. */
+    int getMaxPendingCount() {
+        return 1;
+    }
+
+    boolean reserveSegment() {
+        return memory.reserveSharedSegment();
+    }
+
+    /** Runs on the receiving thread, without the lock. */
+    Segment openSegment(Path path, int index) throws IOException {
+        return new Segment(this, DirectMemory.mapSegment(path, createFlags == FrameHeader.WRITABLE), null, index);
+    }
+
+    /** Ends a reservation, with {@code segment} if it could be opened. */
+    void finishReservation(@Nullable Segment segment) {
+        memory.cancelSharedReservation();
+        if (segment != null) {
+            memory.addSegment(segment);
+        }
+    }
+
+    /** Unmapped ranges are copied to private pages, for which the read-only mappings must make room. */
+    private boolean isSuspended() {
+        return createFlags == 0 && session.unmappedReadCount > 0;
+    }
+
     private boolean isRefused() {
         return refused && System.nanoTime() - refusalNanos < RETRY_NANOS;
     }
 
     private void releaseIndex(int index) {
-        usedIndexes.clear(index / 2);
+        session.segmentIndexes.clear(index);
         submitSegmentRequest(MessageType.RELEASE_SEGMENT, index);
     }
 
@@ -108,19 +142,19 @@ final class SharedSegmentPool extends SegmentPool {
 
     private final class CreateRequest extends Request {
         private final int index;
-        private @Nullable ByteBuffer mapping;
+        private @Nullable Segment segment;
 
         CreateRequest(int index) {
             super(MessageType.CREATE_SEGMENT);
             this.index = index;
-            flags = forAppends ? FrameHeader.WRITABLE : 0;
+            flags = createFlags;
             sharedOffset = index * ProtocolLimits.SEGMENT_BYTES;
         }
 
         @Override
         void prepareSuccess(ByteBuffer path) {
             try {
-                mapping = DirectMemory.mapSegment(Paths.get(WireText.decodeText(path)), forAppends);
+                segment = openSegment(Paths.get(WireText.decodeText(path)), index);
             } catch (IOException | InvalidPathException e) {
                 Logger.getLogger(SharedSegmentPool.class.getName())
                         .log(Level.FINE, "Cannot map the node's shared memory; transfers stay on the stream", e);
@@ -129,20 +163,19 @@ final class SharedSegmentPool extends SegmentPool {
 
         @Override
         void onComplete() {
-            growing = false;
-            memory.cancelSharedReservation();
-            if (mapping != null) {
-                memory.addSegment(new Segment(SharedSegmentPool.this, mapping, index));
+            pendingCount--;
+            finishReservation(segment);
+            if (segment != null) {
                 submitSegmentRequest(MessageType.CONFIRM_SEGMENT, index);
             } else if (failure == null) {
                 unmappable = true;
                 releaseIndex(index);
             } else {
-                usedIndexes.clear(index / 2);
+                session.segmentIndexes.clear(index);
                 refused = true;
                 refusalNanos = System.nanoTime();
             }
-            if (failure == null && !forAppends) {
+            if (failure == null && createFlags != FrameHeader.WRITABLE) {
                 session.readAhead.submitReads();
                 connection.scheduleSend();
             }

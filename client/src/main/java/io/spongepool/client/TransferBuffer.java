@@ -31,12 +31,17 @@ final class TransferBuffer {
     }
 
     int getSharedOffset() {
-        return segment.sharedIndex * ProtocolLimits.SEGMENT_BYTES + startPage * Segment.PAGE_BYTES;
+        return segment.sharedIndex * ProtocolLimits.SEGMENT_BYTES + getSegmentOffset();
     }
 
     /** Returns a new view of the first {@code length} bytes. */
     ByteBuffer createView(int length) {
-        return Buffers.sliceRange(segment.bytes, startPage * Segment.PAGE_BYTES, length);
+        return Buffers.sliceRange(segment.bytes, getSegmentOffset(), length);
+    }
+
+    /** Returns where the buffer starts in the segment. */
+    int getSegmentOffset() {
+        return startPage * Segment.PAGE_BYTES;
     }
 
     /** Releases the pages after the first {@code length} bytes. */

@@ -24,6 +24,9 @@ public final class FrameHeader {
     /** The new segment is for appends. */
     public static final int WRITABLE = 16;
 
+    /** The client reads the new segment through a descriptor, so the node may truncate it. Older nodes ignore this. */
+    public static final int UNMAPPED = 32;
+
     private final MessageType type;
     private final int flags;
     private final int bodyLength;

@@ -49,7 +49,7 @@ final class SegmentDirectory {
         return budget.openAccount();
     }
 
-    SharedSegment createSegment(MemoryBudget.Account account, boolean forAppends) throws IOException {
+    SharedSegment createSegment(MemoryBudget.Account account, SharedSegment.Kind kind) throws IOException {
         if (!account.acquireBytes(ProtocolLimits.SEGMENT_BYTES, null)) {
             throw new IOException("the connection has its share of client-buffer.size");
         }
@@ -61,7 +61,7 @@ final class SegmentDirectory {
             if (fileStore.getUsableSpace() < minFreeBytes) {
                 throw new IOException("the file system of " + directory + " is nearly full");
             }
-            return new SharedSegment(directory.resolve(UUID.randomUUID().toString()), forAppends, release);
+            return new SharedSegment(directory.resolve(UUID.randomUUID().toString()), kind, release);
         } catch (IOException e) {
             release.run();
             throw e;

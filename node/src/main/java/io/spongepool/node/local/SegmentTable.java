@@ -26,7 +26,7 @@ final class SegmentTable {
         if (segments.containsKey(index)) {
             throw new ProtocolException("The connection already has segment " + index);
         }
-        SharedSegment segment = directory.createSegment(account, request.hasFlag(FrameHeader.WRITABLE));
+        SharedSegment segment = directory.createSegment(account, SharedSegment.Kind.fromRequest(request));
         segments.put(index, segment);
         return segment.getPath();
     }

@@ -7,6 +7,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.CopyablePayload;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
+import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,9 +34,23 @@ import org.slf4j.LoggerFactory;
 final class SharedSegment implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SharedSegment.class);
 
+    enum Kind {
+        APPEND,
+        MAPPED_READ,
+        UNMAPPED_READ;
+
+        static Kind fromRequest(FrameHeader request) {
+            if (request.hasFlag(FrameHeader.WRITABLE)) {
+                return APPEND;
+            }
+            return request.hasFlag(FrameHeader.UNMAPPED) ? UNMAPPED_READ : MAPPED_READ;
+        }
+    }
+
     private final Path path;
     private final NativeFile file;
     private final @Nullable MemoryMapping mapping;
+    private final Kind kind;
     private final Runnable freeHandler;
 
     /** The connection and each payload keep the descriptor open. */
@@ -45,8 +60,10 @@ final class SharedSegment implements AutoCloseable {
     private boolean closed;
 
     /** {@code freeHandler} runs when the node no longer refers to the memory, unless this constructor throws. */
-    SharedSegment(Path path, boolean forAppends, Runnable freeHandler) throws IOException {
+    SharedSegment(Path path, Kind kind, Runnable freeHandler) throws IOException {
         this.path = path;
+        this.kind = kind;
+        boolean forAppends = kind == Kind.APPEND;
         this.freeHandler = freeHandler;
         file = NativeFile.create(path);
         try {
@@ -55,6 +72,10 @@ final class SharedSegment implements AutoCloseable {
             Files.setPosixFilePermissions(
                     path, PosixFilePermissions.fromString(forAppends ? "rw-rw-rw-" : "r--r--r--"));
             mapping = forAppends ? null : MemoryMapping.mapFile(file, ProtocolLimits.SEGMENT_BYTES);
+            if (mapping != null) {
+                // Replaces 256 page faults. Kernels before 5.14 refuse it.
+                mapping.adviseRange(0, ProtocolLimits.SEGMENT_BYTES, MemoryMapping.Advice.POPULATE_WRITE);
+            }
         } catch (IOException e) {
             file.close();
             unlinkFile();
@@ -110,8 +131,20 @@ final class SharedSegment implements AutoCloseable {
 
     private void releaseReference() {
         if (referenceCount.decrementAndGet() == 0) {
+            if (kind == Kind.UNMAPPED_READ) {
+                truncateFile();
+            }
             file.close();
             freeHandler.run();
+        }
+    }
+
+    /** A child process of the client may have inherited its descriptor, which would keep the pages allocated. */
+    private void truncateFile() {
+        try {
+            file.setLength(0);
+        } catch (IOException e) {
+            LOGGER.warn("Cannot truncate a shared memory file: {}", e.getClass().getSimpleName());
         }
     }
 

@@ -8,6 +8,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.node.os.TestMount;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,13 +25,29 @@ class SegmentDirectoryTest {
             SegmentDirectory directory = new SegmentDirectory(mount.getPath(), 1024 * MIB, 16 * MIB);
             List<SharedSegment> segments = new ArrayList<>();
             for (int index = 0; index < 8; index++) {
-                segments.add(directory.createSegment(directory.openAccount(), index % 2 == 0));
+                segments.add(directory.createSegment(
+                        directory.openAccount(),
+                        index % 2 == 0 ? SharedSegment.Kind.APPEND : SharedSegment.Kind.MAPPED_READ));
             }
-            assertThatThrownBy(() -> directory.createSegment(directory.openAccount(), true))
+            assertThatThrownBy(() -> directory.createSegment(directory.openAccount(), SharedSegment.Kind.APPEND))
                     .hasMessageContaining("client-buffer.size");
             assertThat(mount.getUsedBytes()).isEqualTo(8 * MIB);
             segments.forEach(SharedSegment::close);
             assertThat(mount.getUsedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void freesUnmappedSegmentWhileClientHasDescriptor(@TempDir Path mountPoint) throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(mountPoint, 8 * MIB)) {
+            SegmentDirectory directory = new SegmentDirectory(mount.getPath(), MIB, MIB);
+            SharedSegment segment = directory.createSegment(directory.openAccount(), SharedSegment.Kind.UNMAPPED_READ);
+            try (FileChannel descriptor = FileChannel.open(segment.getPath())) {
+                assertThat(mount.getUsedBytes()).isEqualTo(MIB);
+                segment.close();
+                assertThat(descriptor.size()).isZero();
+                assertThat(mount.getUsedBytes()).isZero();
+            }
         }
     }
 
@@ -41,10 +58,11 @@ class SegmentDirectoryTest {
             SegmentDirectory directory = new SegmentDirectory(mount.getPath(), MIB, MIB);
             MemoryBudget.Account account = directory.openAccount();
             Path filler = mount.fillFreeSpace();
-            assertThatThrownBy(() -> directory.createSegment(account, false)).hasMessageContaining("nearly full");
+            assertThatThrownBy(() -> directory.createSegment(account, SharedSegment.Kind.MAPPED_READ))
+                    .hasMessageContaining("nearly full");
             Files.delete(filler);
             Files.delete(directory.getPath());
-            try (SharedSegment segment = directory.createSegment(account, false)) {
+            try (SharedSegment segment = directory.createSegment(account, SharedSegment.Kind.MAPPED_READ)) {
                 segment.copyParts(parts, MIB + 5);
                 assertThat(Files.readAllBytes(segment.getPath())[5]).isEqualTo((byte) 7);
             }

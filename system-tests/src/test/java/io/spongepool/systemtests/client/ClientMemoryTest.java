@@ -6,13 +6,16 @@ import static org.awaitility.Awaitility.await;
 
 import io.spongepool.client.SpillFile;
 import io.spongepool.client.SpillInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +87,61 @@ class ClientMemoryTest extends SharedClusterTest {
     }
 
     @Test
+    void readsAheadBeyondMemoryLimitInWideMerge() throws IOException {
+        int runCount = 6500;
+        int rangeBytes = 16 << 10;
+        int callBytes = 4099;
+        List<SpillInputStream> inputs = openRuns(runCount, 2 * rangeBytes);
+        long startBytes = owner.getMetric("READ_BYTES_TOTAL");
+        readRuns(inputs, callBytes);
+        await().until(() -> owner.getMetric("READ_BYTES_TOTAL") - startBytes >= (long) runCount * rangeBytes);
+        session.getStatistics();
+        assertThat(countSegmentDescriptors()).isGreaterThan(64);
+        assertThat(owner.getMetric("READ_BUFFER_BYTES")).isLessThan(4 * MIB);
+        // The next calls need no node, and an interrupt must not close the segments.
+        owner.pause();
+        Thread.currentThread().interrupt();
+        try {
+            readRuns(inputs, callBytes);
+            readRuns(inputs, callBytes);
+        } finally {
+            assertThat(Thread.interrupted()).isTrue();
+            owner.resume();
+        }
+        for (SpillInputStream input : inputs) {
+            input.close();
+        }
+        await().atMost(Duration.ofSeconds(30)).until(() -> countSegmentDescriptors() == 0);
+    }
+
+    @Test
+    void continuesWideMergeWithSeeksAcrossNodeRestarts() throws IOException {
+        int runBytes = 50_000;
+        List<SpillInputStream> inputs = openRuns(6500, runBytes);
+        Random random = new Random(1);
+        for (int pass = 0; pass < 10; pass++) {
+            if (pass == 2 || pass == 5) {
+                assertThat(countSegmentDescriptors()).isPositive();
+                if (pass == 5) {
+                    owner.stop();
+                } else {
+                    owner.kill();
+                }
+                owner.start();
+            }
+            for (int seed = 0; seed < inputs.size(); seed++) {
+                SpillInputStream input = inputs.get(seed);
+                if (random.nextInt(10) == 0) {
+                    input.seek(Math.max(0, Math.min(runBytes, input.getPosition() + random.nextInt(-20_000, 20_000))));
+                }
+                TestFiles.verifyNextBytes(input, seed, Math.min(input.available(), random.nextInt(9000)));
+            }
+        }
+        session.close();
+        await().until(() -> countSegmentDescriptors() == 0);
+    }
+
+    @Test
     void deliversSmallFilesThatWereClosedWhileNodeWasDown() throws IOException {
         List<SpillFile> files = new ArrayList<>();
         int[] lengths = {1, 4092, 300_000, 1_000_000};
@@ -110,5 +168,41 @@ class ClientMemoryTest extends SharedClusterTest {
                 .until(() -> !(Files.readString(nodeMappings) + Files.readString(Path.of("/proc/self/maps")))
                         .contains(owner.getMemoryDirectory() + "/transfer/"));
         TestFiles.verifyFile(file, 1, 40 * MIB);
+    }
+
+    /** The index of each stream is the seed of its bytes. */
+    private List<SpillInputStream> openRuns(int runCount, int runBytes) throws IOException {
+        List<SpillFile> files = new ArrayList<>();
+        for (int seed = 0; seed < runCount; seed++) {
+            files.add(TestFiles.writeFile(session, seed, runBytes));
+        }
+        // A file whose seal is unanswered is not read ahead.
+        session.getStatistics();
+        List<SpillInputStream> inputs = new ArrayList<>();
+        for (SpillFile file : files) {
+            inputs.add(file.openInputStream());
+        }
+        return inputs;
+    }
+
+    private static void readRuns(List<SpillInputStream> inputs, int callBytes) throws IOException {
+        for (int seed = 0; seed < inputs.size(); seed++) {
+            TestFiles.verifyNextBytes(inputs.get(seed), seed, callBytes);
+        }
+    }
+
+    private int countSegmentDescriptors() throws IOException {
+        int count = 0;
+        for (File descriptor : new File("/proc/self/fd").listFiles()) {
+            try {
+                count += Files.readSymbolicLink(descriptor.toPath())
+                                .startsWith(owner.getMemoryDirectory().resolve("transfer"))
+                        ? 1
+                        : 0;
+            } catch (NoSuchFileException expected) {
+                // The descriptor was closed after the listing.
+            }
+        }
+        return count;
     }
 }
