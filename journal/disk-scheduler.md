@@ -166,9 +166,23 @@ a task writes, a native process takes all but 32 MiB, three times. One run each,
 | 5 | Each | | | No growth: the script never saw 64 MiB lent |
 | 5, cb174c9 | cgroup v2 | 293; 217 | | The node and the process killed |
 
-Not explained: the timeouts, and a budget of 10 to 12 MiB at both 40 and 150 MB/s, where the formula gives about 37 and 140. In
-another run at 40 MB/s, which also stalled after its first growth, the guest's JVM crashed in compiled code after 11 minutes. The
-emulator is suspected.
+At 5 MB/s the guest was always the congested holder of a mirror. It got the parity, which goes to the disk tier, so it lent 14 MiB
+while its disk was saturated. The script's owner now uses the strict tier order.
+
+The budget was 10 to 12 MiB at 40 MB/s and 24 to 33 MiB at 150, a third of the formula's value for the measured rate. The bound was
+passed as the kernel's dirty limit, of which two thirds are reserved for other writers. It also limited the read-ahead. It is now a
+limit on the write-back time. Why the guest's counters showed another writer was not examined. With both changes, three growths in each run:
+
+| Disk (MB/s) | Limit | Runs | Lent; unwritten; budget (MiB) | Growth (MiB/s) | Result |
+|---|---|---|---|---|---|
+| 5 | cgroup v2 | 2 | 186 to 193; 8; 8 | 214 to 2,809 | No kill; 0.9 GiB verified in each |
+| 5 | Machine | 2 | 191 to 193; 8; 8 | 216 to 2,961 | No kill; 0.9 GiB verified in each |
+| 40 | cgroup v2 | 1 | 1,040 to 1,081; 35 to 38; 37 | 281 to 2,615 | No kill; 4.6 GiB verified |
+| 40 | Machine | 1 | 1,038 to 1,154; 31 to 33; 33 | 253 to 2,450 | No kill; 4.7 GiB verified |
+| 150 | cgroup v2 | 1 | 2,247 to 2,720; 62 to 80; 121 to 158 | 371 to 1,320 | No kill; 10.4 GiB verified |
+
+In one more run the guest's kernel panicked on an `int3` while it patched its own code at boot. Earlier, the guest's JVM had crashed
+in compiled code, and two runs had stalled. The emulator's handling of modified code is suspected.
 
 ## Direct writes
 
@@ -197,8 +211,41 @@ Some file systems refuse direct I/O, and the directory then failed whenever its 
 | Of the flag: tmpfs before Linux 6.6, ZFS before 0.8 | Open with `O_DSYNC`. Its test replaced `open64`, which the node's native calls never use, so it tested nothing | `fcntl` sets the flag. After `EINVAL` the write is buffered, and `fdatasync` follows. Tested on ramfs |
 | Of the write, where the block size exceeds the alignment | None | The same path. Tested on ext4 with an odd length |
 
-Direct writes alternated with a reclaim's write-backs: in a unit test the first one completed after 64 of 500 evictions. They now
-wait for all. They also counted as progress of the copies to the page cache, which hid the kernel's throttling from placement.
+Direct writes also counted as progress of the copies to the page cache, which hid the kernel's throttling from placement.
+
+During a reclaim, on a scripted busy disk of 100 MiB/s:
+
+| Rule | Result |
+|---|---|
+| Alternate turns | A short extent of the reclaim earns as much as a whole direct turn |
+| The reclaim first (dcd74ef) | Wrong: the lender's own task waits for all of it, 50 s for 4,000 MiB |
+| Eight bytes of the reclaim for each direct one | Once the disk no longer counted as contended, a direct turn had one slot |
+| **The same, with whole turns** | 244 MiB of direct writes during 2,000 MiB, at most 3.3 s apart |
+
+With it `reclaim-small`, variant `all-busy`, took 27.2 s against 33.5 s, one run each. The lenders held 0.82 GB and not the required 0.9.
+
+### Fast busy disks
+
+`shapes` seed 42028 had fallen to 0.11x. A short extent waits 250 ms to grow, but half of staging was 8 MiB and half a turn 12 to
+32 MiB, so every direct write waited. Its tasks also write dozens of files at once, whose exclusive write-backs each waited behind the
+other job and got 30% of the disk. Seconds of the slowest and the mean task; local files took 5.7 and 1.5, and 8.6 in a second run:
+
+| Variant | 42028 | `busy-peak` |
+|---|---|---|
+| 64dab70 | 49.6; 25.6. 50.1; 25.4 | 56.3; 39.1 |
+| No wait once half of the writers' window is used | 17.9; 6.2 | 57.3; 40.4. 55.9; 40.9 |
+| Buffered unless staging holds a turn | 15.6; 4.5 | |
+| Both | 15.1; 4.3 | |
+| The first, and short write-backs submitted together | 19.1; 6.6 | |
+| Buffered unless staging and the budget hold a turn, and submitted together | 10.9; 3.2. 11.1; 3.4 | 58.6; 42.0. 60.1; 43.7 |
+| **The same, with half a turn in the budget** | 11.2; 3.4 | 56.0, 57.3, 59.0 against 56.5, 56.1, 57.1, alternately |
+
+Seed 9206 went from 41.0 to 11.2 s. Seed 31002 went from 11.0 to 10.5 s, but its other jobs lost 14.7 s and not 2.7. Three more pairs
+of `busy-peak`, with the later changes, took 59.1, 57.3 and 56.3 s against 59.9, 59.0 and 57.1, and other jobs lost 473 s against 479.
+
+**`busy-peak` stays at 3.4x.** Samples of each disk show 5 to 7 MiB/s on lenders and 8 to 11 on owners, of which 11 is the share that a turn
+gets beside the other job. For the first 6 s the owners get 6 MiB/s, in which the kernel writes about as much as the tasks' own files hold. Direct
+writes on lenders were not tried: their disk tier has 2 to 3% of the data.
 
 At `peak`, disks write 12 to 14 of 15 MiB/s until the last writes end. An owner's disk is partly idle during its merge, and the
 last merge takes 7 s, of which the link needs 6.3.
@@ -207,6 +254,17 @@ last merge takes 7 s, of which the link needs 6.3.
 
 - An `fsync` on the testbed is three requests in sequence. With one piece of 7 ms in the device, and not two of 256 KiB, its median
   at `peak` fell from 76 to 59 ms, and the slowest tasks went from 35.6 to 37.8 s. One run each.
+- That median is the worst of six lenders, and was 46 to 61 ms in seven more runs. Each of the three requests waits for a new piece,
+  so the scheduler now pauses after a piece that was slow. The slowest tasks took 36.6 to 38.8 s without a pause.
+
+  | Pause | Runs | Median (ms) | Slowest tasks (s) |
+  |---|---|---|---|
+  | The piece's excess over the mean; twice that | 1; 1 | 42; 43 | 40.5; 38.3 |
+  | After a piece above the mean: half its time; the mean | 2; 2 | 43; 37 and 43 | 39.2 and 40.0; 40.2 and 40.7 |
+  | **14 ms after a piece of over 21 ms** | 3 | 43, 42, 44 against 54, 61, 58, alternately | 38.0, 38.3, 36.9 against 37.5, 38.0, 38.8 |
+
+  The last needs no estimate, and never applies to a disk without seeks. The job's buffered writes took 2.2, 3.2 and 1.6 times their idle time
+  with it, and 1.4 to 2.7 times without. They last a few milliseconds on a VM whose cores are busy.
 - With `discard`, and a reader and a writer on two disks throttled to 15 MiB/s, 6 GiB were freed in 0.4 s on ext4, and in 3.7 s
   without a journal. Those disks do not seek, and the earlier 102 s were not reproduced with the old code.
 - Without `MemAvailable`, the available memory was read as 0. The other fallbacks for Linux 3.10 worked in `OldKernelTest`. No native

@@ -69,8 +69,8 @@ One `DeviceScheduler` for each disk, in `core` over the system calls of `Segment
 |---|---|
 | Which extent | Writes that something waits for share the time equally with reads, and 8 to 1 during a reclaim. Long and old ones go first. Idle time goes to the other unwritten chunks, and then to reading ahead |
 | How deep a queue | Two pieces of 7 ms, so that another job's request waits for little. Beside other long transfers, the whole turn |
-| How | Through the page cache. On a busy disk the node's own disk-tier chunks use direct I/O, which the kernel does not throttle, unless another job syncs files |
-| How fast | At 90% of the disk's rate while another job syncs files |
+| How | Through the page cache. On a busy disk the node's own disk-tier chunks use direct I/O, which the kernel does not throttle, unless another job syncs files or staging cannot hold a turn |
+| How fast | While another job syncs files: at 90% of the disk's rate, with a pause after a piece that waited for that job |
 
 Deletes and drops run beside the turns. The store checks that evicted pages have left the cache, and repeats the drop.
 
