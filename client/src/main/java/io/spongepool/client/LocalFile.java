@@ -134,11 +134,11 @@ final class LocalFile {
 
     private boolean addExtent(long endPosition, boolean last) {
         long bytes = Math.min(MAX_EXTENT_BYTES, Math.max(endPosition - length, last ? 0 : getPreallocatedBytes()));
-        LocalExtent extent = store.allocateExtent(length, countPages(bytes), last);
+        LocalExtent previous = extents.isEmpty() ? null : extents.get(extents.size() - 1);
+        LocalExtent extent = store.allocateExtent(previous, length, countPages(bytes), last);
         if (extent == null) {
             return false;
         }
-        LocalExtent previous = extents.isEmpty() ? null : extents.get(extents.size() - 1);
         if (previous != null
                 && previous.segment.equals(extent.segment)
                 && previous.startPage + previous.pageCount == extent.startPage) {

@@ -30,6 +30,9 @@ final class LocalSegment {
 
     long allocationNanos;
 
+    /** Whether the pages are those of one spill file. */
+    boolean dedicated;
+
     /** Set after a failed write. The pages in use stay readable. */
     volatile boolean failed;
 
@@ -112,6 +115,14 @@ final class LocalSegment {
         freePages.set(startPage, startPage + count);
         usedPageCount -= count;
         minMissingAlignment = Integer.MAX_VALUE;
+    }
+
+    /** Returns the number of removed pages. */
+    int removeTrailingFreePages() {
+        int oldPageCount = pageCount;
+        pageCount = freePages.previousClearBit(pageCount - 1) + 1;
+        freePages.clear(pageCount, oldPageCount);
+        return oldPageCount - pageCount;
     }
 
     void writeBytes(long offset, byte[] source, int index, int length) throws IOException {

@@ -33,6 +33,16 @@ final class LocalStore {
     /** Up to this count, a thread creates a segment and does not write to one that another thread is using. */
     private static final int MAX_EXCLUSIVE_SEGMENTS = 64;
 
+    /**
+     * In a large spill, a file gets segments of its own from this length on, or from its start if the mean file is twice
+     * as long. As with local files, consecutive files then use different disks, the kernel reads ahead only within a file,
+     * and a deleted file is not written back.
+     */
+    private static final long MIN_DEDICATED_BYTES = 512 << 10;
+
+    /** Each segment keeps a descriptor. */
+    private static final int MAX_DEDICATED_SEGMENTS = 256;
+
     private static final long WRITER_IDLE_NANOS = 20_000_000;
     private static final long FAILURE_BACKOFF_NANOS = 1_000_000_000;
 
@@ -64,6 +74,7 @@ final class LocalStore {
     private volatile long failureNanos = System.nanoTime() - FAILURE_BACKOFF_NANOS;
     private volatile int writerCount = 1;
     private volatile boolean closed;
+    private volatile int dedicatedCount;
     private long bufferBytes;
 
     LocalStore(Path socket, String namePrefix) {
@@ -134,16 +145,18 @@ final class LocalStore {
 
     /**
      * Returns between one and {@code maxPageCount} pages for the bytes at {@code position}, or null if the grant is used
-     * up or the disks fail. Only a {@code small} file may take the end of the grant.
+     * up or the disks fail. Only a {@code small} file may take the end of the grant. {@code previous} is the file's last extent.
      */
     @Nullable
-    LocalExtent allocateExtent(long position, int maxPageCount, boolean small) {
-        LocalExtent extent = allocatePages(null, position, maxPageCount, small);
+    LocalExtent allocateExtent(@Nullable LocalExtent previous, long position, int maxPageCount, boolean small) {
+        LocalSegment ownSegment = previous != null && canContinueIn(previous.segment) ? previous.segment : null;
+        boolean dedicated = ownSegment == null && !small && needsDedicatedSegment(position);
+        LocalExtent extent = dedicated ? null : allocatePages(ownSegment, position, maxPageCount, small);
         if (extent != null || isSuspended() || countGrowthPages(small) <= 0) {
             return extent;
         }
         // Outside the monitor, since all other writers would wait for these system calls.
-        LocalSegment segment = createSegment();
+        LocalSegment segment = createSegment(dedicated);
         extent = segment == null ? null : allocatePages(segment, position, maxPageCount, small);
         if (segment != null && extent == null) {
             segment.delete();
@@ -151,10 +164,11 @@ final class LocalStore {
         return extent;
     }
 
-    /** Allocates from {@code newSegment}, which it adds unless it returns null, or else from an existing segment. */
+    /** Allocates from {@code preferredSegment} if the store may grow, and adds that if it is new. Otherwise selects a segment. */
     private synchronized @Nullable LocalExtent allocatePages(
-            @Nullable LocalSegment newSegment, long position, int maxPageCount, boolean small) {
-        if (closed || (newSegment == null && isSuspended())) {
+            @Nullable LocalSegment preferredSegment, long position, int maxPageCount, boolean small) {
+        boolean isNew = preferredSegment != null && preferredSegment.pageCount == 0;
+        if (closed || (!isNew && isSuspended())) {
             return null;
         }
         long growthPageCount = countGrowthPages(small);
@@ -164,15 +178,15 @@ final class LocalStore {
                 ? 1
                 : Math.min(MAX_ALIGNED_PAGES, Integer.highestOneBit(maxPageCount));
         boolean mayGrow = growthPageCount > 0;
-        LocalSegment segment = null;
-        if (newSegment == null) {
-            segment = selectSegment(filePage, alignment, mayGrow, mayGrow && segments.size() < MAX_EXCLUSIVE_SEGMENTS);
-        } else if (mayGrow) {
-            segment = newSegment;
-            segments.add(segment);
-        }
+        boolean exclusive = mayGrow && segments.size() - dedicatedCount < MAX_EXCLUSIVE_SEGMENTS;
+        LocalSegment selectedSegment = isNew ? null : selectSegment(filePage, alignment, mayGrow, exclusive);
+        LocalSegment segment = mayGrow && preferredSegment != null ? preferredSegment : selectedSegment;
         if (segment == null) {
             return null;
+        }
+        if (isNew) {
+            segments.add(segment);
+            dedicatedCount = dedicatedCount + (segment.dedicated ? 1 : 0);
         }
         int startPage = segment.findFreePages(filePage, alignment, mayGrow);
         int oldPageCount = segment.pageCount;
@@ -189,12 +203,18 @@ final class LocalStore {
         synchronized (this) {
             segment.freePages(extent.startPage + keptPageCount, extent.pageCount - keptPageCount);
             extent.pageCount = keptPageCount;
+            if (segment.dedicated && keptPageCount > 0 && !closed) {
+                // No other file can use the pages that this one had allocated in advance.
+                allocatedBytes = allocatedBytes - (long) segment.removeTrailingFreePages() * PAGE_BYTES;
+            }
             long segmentBytes = (long) segment.pageCount * PAGE_BYTES;
-            boolean spare = segments.size() == 1 && segmentBytes <= MAX_SPARE_BYTES && !segment.failed;
+            boolean spare =
+                    segments.size() == 1 && segmentBytes <= MAX_SPARE_BYTES && !segment.failed && !segment.dedicated;
             if (segment.usedPageCount > 0 || spare || !segments.remove(segment)) {
                 return false;
             }
             allocatedBytes = allocatedBytes - segmentBytes;
+            dedicatedCount = dedicatedCount - (segment.dedicated ? 1 : 0);
         }
         segment.delete();
         return true;
@@ -245,6 +265,20 @@ final class LocalStore {
         return (getLimitBytes() - (small ? 0 : getSmallFileReserveBytes()) - allocatedBytes) / PAGE_BYTES;
     }
 
+    /** Only its own file changes a dedicated segment, so that file's writer needs no monitor here. */
+    private static boolean canContinueIn(LocalSegment segment) {
+        return segment.dedicated && !segment.failed && segment.pageCount + MAX_ALIGNED_PAGES <= segment.maxPageCount;
+    }
+
+    private boolean needsDedicatedSegment(long position) {
+        long finishedCount = fileCount.get();
+        long meanBytes = finishedCount > 0 ? storedBytes.get() / finishedCount : 0;
+        return Math.max(position, meanBytes / 2) >= MIN_DEDICATED_BYTES
+                && allocatedBytes >= FIRST_SEGMENTS_BYTES
+                && dedicatedCount < MAX_DEDICATED_SEGMENTS
+                && countGrowthPages(false) > 0;
+    }
+
     private boolean isLargeSpill() {
         return writerCount * allocatedBytes >= initialBytes / 2;
     }
@@ -273,7 +307,7 @@ final class LocalStore {
             LocalSegment segment = segments.get(index);
             boolean busy = segment.writerThreadId != threadId && nowNanos - segment.allocationNanos < WRITER_IDLE_NANOS;
             busyCount += busy ? 1 : 0;
-            if (segment.failed || (exclusive && busy)) {
+            if (segment.failed || segment.dedicated || (exclusive && busy)) {
                 continue;
             }
             if (segment.usedPageCount < segment.pageCount && segment.findFreePages(filePage, alignment, false) >= 0) {
@@ -290,7 +324,7 @@ final class LocalStore {
     }
 
     /** Uses the node's directories in turn. Segments grow with the spill, which keeps their descriptors few. */
-    private @Nullable LocalSegment createSegment() {
+    private @Nullable LocalSegment createSegment(boolean dedicated) {
         int number = (int) createdSegmentCount.getAndIncrement();
         String name = namePrefix + "-" + number;
         // The node withdraws the directories of failed and full disks.
@@ -304,6 +338,7 @@ final class LocalStore {
                     directories.get(Math.floorMod(namePrefix.hashCode() + number + count, directories.size()));
             LocalSegment segment = tryCreateSegment(new File(directory, name), pageCount, true);
             if (segment != null) {
+                segment.dedicated = dedicated;
                 // A small spill has one segment, and is spared the look-up of the file system.
                 if (allocatedBytes > 0) {
                     segment.preventSpeculativeAllocation();

@@ -189,6 +189,31 @@ class ShortCircuitTest {
     }
 
     @Test
+    void keepsInterleavedLongFilesInSeparateSegments() throws IOException {
+        startCluster(builder -> builder.diskBytes(4096L * MIB).setting(0, "memory.size", "256m"));
+        try (SpillSession session = openSession()) {
+            SpillFile firstFile = writeFile(session, 0, 16 * MIB);
+            long firstBytes = sumSegmentBytes();
+            List<SpillFile> files = List.of(session.createFile(), session.createFile());
+            try (SpillOutputStream firstOutput = files.get(0).openOutputStream();
+                    SpillOutputStream secondOutput = files.get(1).openOutputStream()) {
+                for (int offset = 0; offset < 20 * MIB; offset += MIB / 4) {
+                    writeRange(firstOutput, 1, offset, offset + MIB / 4);
+                    writeRange(secondOutput, 2, offset, offset + MIB / 4);
+                }
+            }
+            verifyFile(files.get(0), 1, 20 * MIB);
+            assertThat(getNodePathBytes()).isZero();
+
+            files.get(0).delete();
+
+            assertThat(sumSegmentBytes() - firstBytes).isBetween(20L * MIB, 21L * MIB);
+            verifyFile(files.get(1), 2, 20 * MIB);
+            verifyFile(firstFile, 0, 16 * MIB);
+        }
+    }
+
+    @Test
     void reusesPagesOfDeletedFiles() throws IOException {
         startCluster(builder -> builder.setting("short-circuit.size", "8m"));
         SplittableRandom random = new SplittableRandom(1);
