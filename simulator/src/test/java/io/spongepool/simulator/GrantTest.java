@@ -4,33 +4,64 @@ import static io.spongepool.core.common.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.GrantRequest;
 import io.spongepool.simulator.model.EventQueue;
-import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.SimulatedNode.Hardware;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Requests grants from one node with a pool of 64 MiB and a disk of 4 GiB that writes 16 MiB/s. */
+/** Requests grants from one node with a pool of 64 MiB, whose disks together have 4 GiB and write 16 MiB/s. */
 class GrantTest {
     private static final int MEBIBYTE = 1 << 20;
     private static final long POOL_BYTES = 64 * MEBIBYTE;
     private static final long DISK_BYTES = 4096L * MEBIBYTE;
 
+    private record Settings(long linkMebibytesPerSecond, int directoryCount, String condition) implements CoreSettings {
+        @Override
+        public List<String> getSeeds() {
+            return List.of("owner");
+        }
+
+        @Override
+        public long getLinkBytesPerSecond() {
+            return linkMebibytesPerSecond * MEBIBYTE;
+        }
+
+        @Override
+        public int getChunkBytes() {
+            return condition.equals("short-chunks") ? 4096 : MEBIBYTE;
+        }
+
+        @Override
+        public int getDirectoryCount() {
+            return directoryCount;
+        }
+
+        @Override
+        public boolean isTierOrderStrict() {
+            return condition.equals("strict");
+        }
+
+        @Override
+        public long getMaxPoolBytes() {
+            return condition.equals("capped") ? POOL_BYTES : Long.MAX_VALUE;
+        }
+    }
+
     private final EventQueue queue = new EventQueue(1);
 
     @Test
     void stopsEnlargingGrantOfSessionWithChunksOnLocalDisk() {
-        SimulatedNode node = startNode(128, false);
+        SimulatedNode node = startNode(new Settings(128, 1, "-"));
         SimulatedClient spillingClient = new SimulatedClient(node, 1, GrantTest::rejectFailure);
         SimulatedClient otherClient = new SimulatedClient(node, 2, GrantTest::rejectFailure);
         // The second file overflows to the disk, and the deletion of the first then frees the pool.
@@ -52,17 +83,27 @@ class GrantTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-        the link is faster than the disk           | 32 | 0    | false | false
-        the disk is faster than the link           | 12 | 0    | false | true
-        the same with a short announced spill      | 12 | 256  | false | true
-        a long spill gains from that link          | 12 | 1024 | false | false
-        but not from one below half the disk rate  | 4  | 1024 | false | true
-        the strict order puts remote memory first  | 4  | 0    | true  | false
+        the link is faster than the disk            | 32 | 1 | 0    | short-chunks | false
+        the link adds much to the disk              | 12 | 1 | 0    | -            | false
+        but filling it takes several cores          | 12 | 1 | 0    | short-chunks | true
+        the same with a short announced spill       | 12 | 1 | 256  | short-chunks | true
+        a long spill repays that CPU time           | 12 | 1 | 1024 | short-chunks | false
+        the link adds little, even to a long spill  | 4  | 1 | 1024 | -            | true
+        the link adds much to one of two disks      | 4  | 2 | 0    | -            | false
+        it adds little to either                    | 2  | 2 | 0    | -            | true
+        each of two disks is slower than the link   | 12 | 2 | 0    | short-chunks | false
+        the strict order puts remote memory first   | 4  | 1 | 0    | strict       | false
+        a cap on the pool also limits own files     | 4  | 1 | 0    | capped       | false
         """)
     void grantsBeyondPoolOnlyIfOwnFilesAreFastest(
-            String name, int linkMebibytesPerSecond, long expectedMebibytes, boolean strict, boolean expectsDiskSpace) {
-        SimulatedClient client =
-                new SimulatedClient(startNode(linkMebibytesPerSecond, strict), 1, GrantTest::rejectFailure);
+            String name,
+            int linkMebibytesPerSecond,
+            int directoryCount,
+            long expectedMebibytes,
+            String condition,
+            boolean expectsDiskSpace) {
+        SimulatedNode node = startNode(new Settings(linkMebibytesPerSecond, directoryCount, condition));
+        SimulatedClient client = new SimulatedClient(node, 1, GrantTest::rejectFailure);
 
         long grantedBytes = requestGrant(client, DISK_BYTES, expectedMebibytes * MEBIBYTE);
 
@@ -75,7 +116,7 @@ class GrantTest {
 
     @Test
     void keepsInitialGrantWhileOwnFilesExceedPool() {
-        SimulatedNode node = startNode(4, false);
+        SimulatedNode node = startNode(new Settings(4, 1, "-"));
         long initialBytes = requestInitialGrant(node);
 
         requestGrant(new SimulatedClient(node, 1, GrantTest::rejectFailure), 8 * POOL_BYTES, 0);
@@ -83,17 +124,7 @@ class GrantTest {
         assertThat(requestInitialGrant(node)).isEqualTo(initialBytes);
     }
 
-    private SimulatedNode startNode(long linkMebibytesPerSecond, boolean strict) {
-        NodeParameters settings = new NodeParameters(
-                List.of("owner"),
-                MEBIBYTE,
-                8,
-                16,
-                48,
-                strict,
-                Duration.ofSeconds(1),
-                Long.MAX_VALUE,
-                linkMebibytesPerSecond * MEBIBYTE);
+    private SimulatedNode startNode(Settings settings) {
         SimulatedNode node = new SimulatedNode(
                 queue,
                 new SimulatedNetwork(queue),

@@ -39,6 +39,12 @@ final class GrantTable implements GrantService {
     /** Where own files are fastest, the node would put most of their bytes on the same disk, so they get more of it. */
     private static final int FAST_DISK_DIVISOR = 2;
 
+    /** A link with at most this part of one disk's rate adds less than the path through the node costs. */
+    private static final int SLOW_LINK_DIVISOR = 3;
+
+    /** From this link rate on, 4.3 Gbit/s by default, the node needs several cores to fill the link and a faster disk. */
+    private static final int MIN_CPU_BOUND_CHUNKS_PER_SECOND = 512;
+
     /** A grant that is not used yet counts toward the quotas, so it is at most this part of each. */
     private static final int QUOTA_DIVISOR = 32;
 
@@ -162,18 +168,20 @@ final class GrantTable implements GrantService {
     }
 
     /**
-     * The node gains by using several disks and the link at once. With one disk that is as fast as the link, that
-     * pays for its CPU time only in a long spill, and only if the link adds half of the disk's rate. A spill must announce
-     * that, since a merge of both kinds of files is slower than one of either kind. See journal/placement-model.md.
+     * The node gains by using all disks and the link at once, but its path costs CPU time. A long spill, which repays that,
+     * must be announced: a merge of both kinds of files is slower than one of either kind. See journal/placement-model.md.
      */
     private boolean areOwnFilesFastest(long expectedBytes) {
-        long diskRate = context.environment.disk().getWriteBytesPerSecond();
-        boolean longSpill = expectedBytes > Durations.getBytesIn(writeBackNanos, diskRate);
+        int diskCount = settings.getDirectoryCount();
         // The kernel caches own files without regard to a configured cap on the pool.
-        return settings.getMaxPoolBytes() == Long.MAX_VALUE
-                && !settings.isTierOrderStrict()
-                && settings.getDirectoryCount() == 1
-                && diskRate / (longSpill ? 2 : 1) >= settings.getLinkBytesPerSecond();
+        if (diskCount == 0 || settings.getMaxPoolBytes() < Long.MAX_VALUE || settings.isTierOrderStrict()) {
+            return false;
+        }
+        long diskRate = context.environment.disk().getWriteBytesPerSecond() / diskCount;
+        long linkRate = settings.getLinkBytesPerSecond();
+        boolean cpuBound = linkRate / settings.getChunkBytes() >= MIN_CPU_BOUND_CHUNKS_PER_SECOND;
+        boolean longSpill = expectedBytes > Durations.getBytesIn(writeBackNanos, diskRate);
+        return diskRate / (cpuBound && !longSpill ? 1 : SLOW_LINK_DIVISOR) >= linkRate;
     }
 
     private long getSmallestQuotaBytes() {
