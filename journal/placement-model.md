@@ -93,6 +93,52 @@ What failed:
 | Price the merge by the measured rate of stripes | 41 simulated shapes: 2% slower, and as many slower tasks |
 | Let sessions of up to the whole pool displace chunks | 2% slower than with half |
 
+## When a task should only write its own files
+
+All figures are from 8-core VMs: seconds of the slowest tasks and, in brackets, of the mean task, one run each unless several are listed.
+"Before" is 64dab70. `fast-disk` has 9 owners and 6 lenders. Its time went to the CPU: the path through the node took 22 to 25
+core-s/GiB against 2.4 for local files, and tasks wrote at half of their disk's rate. No choice of tier changes that. So
+`GrantTable` now grants disk space, and not only memory, where the node cannot gain. The task then behaves as with local files.
+
+| Step | `fast-disk` | 42028 | 42005 |
+|---|---|---|---|
+| Local files | 4.8 (2.4) | 6.2 (1.7) | 3.1; 4.3 |
+| Before | 6.5 (4.3) | 50.4 (25.7), with a stall of direct writes | 7.7 |
+| Own files up to a tenth of the free space | 5.7 (2.9) | 24.3 (8.1) | |
+| Up to half. A tenth ended the grant in mid-spill, and a merge of both kinds of files took 6.4 s against 3.7 | 5.3 (2.6) | 20.8 (6.2) | |
+| And [segments for each long file](short-circuit.md#segments-for-each-long-file) | 5.1 (2.6) | 6.2 (1.7) | 4.3; 4.2, from the segments alone |
+| And a long announced spill stays with the node | 4.2 to 5.2 (2.3 to 3.0) | 6.3 (1.7) | |
+
+In six runs of that last row, each beside its own baseline of 5.1 to 5.8 s, `fast-disk` gave 1.12, 0.66, 1.09, 1.19, 1.24 and 1.05x, and 1.05,
+0.61, 1.06, 1.06, 1.12 and 0.96x for the mean task. Three runs of 64dab70 between the first ones gave 0.76 to 0.83x. In the bad run most owners got no such grant,
+probably because they had measured their disks as slower than the link: they report 134 to 162 of 202 MiB/s, and the link has 119.
+
+The condition took three attempts, and each was corrected by new seeds:
+
+| Own files if | Result |
+|---|---|
+| The disks together are as fast as the link | Not run further: with two disks, 42001 gains 1.95x through the node |
+| One disk is as fast as the link, or each of several twice as fast (778da04 has the first half) | Gives up gains where the CPU suffices: 57039 went from 7.3 to 15.0 s (local files 15.4), and 57026 from 17.3 to 21.8 (21.6) |
+| The same only beside a link of 512 chunks a second; otherwise a single disk three times as fast | 57026 was back at 17.6. Several fast disks lost through the node: 58007 took 2.3 s (1.8) and 58009 3.1 (1.8) |
+| **Each disk is three times as fast as the link, or as fast as such a link** | 58007 took 1.7 s and 58009 2.6. The price is 57043, with four fast disks: 2.5 s against 0.9 through the node (4.2), measured with the second rule |
+
+57039 took 10.8 and 12.2 s with the last two rules, against 7.3 and 8.3 before. Neither rule should apply to it, and the cause is not
+known; the second figure is due to one of six owners. Own files are not compressed, and no scenario with fast disks has compressible data.
+Segments of a 32nd of the spill, to write to all disks at once, gained nothing in 42005 (4.6 s) and were not kept.
+
+The final build ran the new seeds 59000 to 59014. Their speedups are 1.47 to 22.6, with a geometric mean of 3.6. Of 117 tasks, 22 in four
+seeds are over 10% slower: 14 by at most 40 ms, and 8 by up to 0.53 s. That set is a lucky one. The second rule had 16 of 123 slower in 57000 to 57015, and the
+third had 54 of 137 in 58000 to 58015. **The requirement is not met.** The worst kind is a small task beside a large one on an owner whose disks about equal its link,
+among lenders with little memory: in 58004 and 58015 such tasks take up to 15 s against 4 to 7. 58004 was the same before.
+
+`peak`, `busy-peak` and `herd`, alternately, with the second rule and the segments. No rule applies to their disks.
+
+| | Before | After |
+|---|---|---|
+| `peak` | 34.3, 36.0, 36.4 | 33.9, 37.1, 35.1 |
+| `busy-peak` | 56.9, 59.1, 56.2 | 56.8, 59.4, 58.8 |
+| `herd` | 15.4, 15.5, 14.5 | 15.3, 15.3, 14.4 |
+
 ## The slower path of a merge
 
 The discount of a slow link now applies to slow local disks too. The largest task of the simulated `herd` read for 8.7 s where

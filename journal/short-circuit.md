@@ -107,6 +107,18 @@ small tasks still take 0.6 and 1.1 s; on local files they took 0.6 and 1.2 s in 
 | Hive, 2,709 bytes, warm session | 3 | 0.5 to 0.7 | 0.5 to 0.6 | 0.6 to 0.7 |
 | Hive, a sliding window over 300,000 rows | 2 | 11.7; 21.3 | 13.9; 13.2 | 11.3, one run |
 
+## Segments for each long file
+
+Once own files [could exceed the memory](placement-model.md#when-a-task-should-only-write-its-own-files), shared segments showed two faults. The kernel read
+ahead into other files' pages, so `shapes` seed 42028 read 5.0 GiB where local files read 2.1. And a segment of a sixth of the spill kept
+one disk of four busy (42005). After the first 16 MiB, a file now continues in segments of its own from 512 KiB on, and 42028 reads 2.2 GiB.
+
+With that rule alone, the heads of all runs shared one disk, and 42005 took 5.1 s. A file now starts in its own segment if the
+finished ones are long, which gave 4.3 s. At most 256 segments are dedicated, since each keeps a descriptor. The sweep `threads` with 2 GiB did not
+change: 1,792, 1,011, 502, 440 and 455 ms before, and 1,762, 841, 513, 440 and 403 after, in one run each.
+
+The first test of the rule that stops a grant's growth passed without the rule: it asked for exactly the initial grant. `GrantTest` now fails without it.
+
 ## Sessions that stall
 
 Buffers of unanswered appends cannot be evicted, and each session could hold 2 MiB, so 80 sessions on a paused node took the JVM's
