@@ -109,3 +109,18 @@ All changes together, with 9 owners and 6 lenders; seconds of the slowest tasks 
 |---|---|---|
 | `peak-text`, alternately | 19.2 (30.2), 17.6 (27.6) | 13.9 (21.1), 12.8 (18.7) |
 | `fast-disk`, once; local files took 5.2 s | 7.3 (27.2) | 6.1 (20.5) |
+
+## New nodes on two cores
+
+One run each on the 8-core VM, with all nodes and tasks under `taskset -c 0,1` and no warm-up. The emulated disks share those cores too.
+
+| Scenario | Core-seconds per GiB |
+|---|---|
+| `peers --variant 1-task`, 2 GiB on 6 lenders | 11.8 |
+| `scale` with 2 owners and 5 lenders: 1.2 GiB in chunks of 256 KiB, a third of it on disks | 30.5 |
+
+So the goal of 25 is met for long transfers, and **missed in the shape of `scale`**. The run with 1,000 nodes was not repeated.
+
+A profile of `peers` with one task had no new candidate for the goal of 4. The holders spent 59% of their time during the writes in
+zeroing pages that the VM touched for the first time. The owner's largest items, each about 0.1 core-seconds per GiB, were the copy to
+the socket, encryption, the XOR, decryption and the copy to the task. Nothing was changed.

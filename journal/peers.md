@@ -92,3 +92,12 @@ Valkey 9.1.0 and 4 GiB on an 8-core VM, one run each. Cells have seconds and, in
 
 That is 1.39x and 1.02x, at 0.85 and 1.12 of Valkey's CPU time, so **the goals for time and CPU are missed**. The memory growth
 is 0.58 of Valkey's in both variants. Sixteen tasks keep all cores busy, and each is a new JVM that spills only 256 MiB.
+
+The same VM and sizes later, one run each:
+
+| Spongepool's version | 1 task: Valkey | Spongepool | 16 tasks: Valkey | Spongepool |
+|---|---|---|---|---|
+| 64dab70 | 7.45 (12.8) | 5.46 (10.7) | | |
+| With unmapped segments, which this scenario does not use | 6.53 (10.9) | 5.07 (10.8) | 8.57 (17.3) | 9.57 (22.2) |
+
+That is 1.36x and 1.29x with one task, and 0.90x with 16, so the goals are still missed.

@@ -125,3 +125,44 @@ Buffers of unanswered appends cannot be evicted, and each session could hold 2 M
 64 MiB. Shrinking buffers with the free memory was worked out and rejected: it only delays the end. The last eighth now goes only to
 sessions that hold less than their part of it. Refused bytes reach an overflow stream on a thread of their own session, because
 clearing the evicting thread's interrupt status would leave a later interrupt, and a stream that blocks.
+
+## Many writers
+
+An idle 32-core machine at 64dab70; medians of three tasks in ms. Bold is over 1.2 times plus 15 ms.
+
+| Sweep | Local files | Spongepool |
+|---|---|---|
+| `small`, new JVM: 4 KiB; 16 MiB; 256 MiB | 17; 26; 153 | 8; 24; **200** |
+| 4,096 files of 4 KiB; 4,096 writers | 421; 1,554 | 97; 1,600 |
+| `threads`, 2 GiB: 1; 4; 16 | 1,090; 352; 110 | 1,117; 345; **189** |
+
+With 16 threads, a wall-clock profile had a third of the writers' time in waits for the store's monitor and the connection's lock. The
+monitor was held while a segment was created, which included `Files.getFileStore`. Segments are now created outside it, the file
+system's type comes from the mount table, an early request for a grant never waits for the lock, and the connection starts at an
+eighth of the initial grant. These were not timed apart. Setting the length on every file system was simpler, but tests take a
+segment's length for its allocated bytes.
+
+Three alternating runs, each the median of three tasks, in ms:
+
+| | Local files | Before | After |
+|---|---|---|---|
+| 16 threads, 32 idle cores | Not run | 213, 235, 205 | 174, 189, 179 |
+| 16 threads, 8-core VM | 191, 212, 216 | 488, 428, 503 | 477, 445, 476 |
+| 256 MiB from a new JVM, 8-core VM | 189, 196, 203 | 221, 242, 267 | 241, 234, 228 |
+| 16 MiB, the same | 34, 28, 28 | 26, 30, 30 | 30, 30, 28 |
+
+**16 threads still miss the goal, and 8 cores gain nothing.** In profiles with 8 threads on 8 cores, the writers used as much CPU time as
+on local files, but the JIT compilers 0.75 to 1.2 core-seconds against 0.12. The first large spill deoptimizes the write path, and C2
+compiles it again with allocation and grants inlined. That is paid once for each JVM. 256 MiB is within the goal in two of three runs, by
+a few ms.
+
+**A merge of 4,096 files of 1 MiB** on the 8-core VM, three tasks each, in seconds. A task's own files end at a tenth of the free disk space.
+
+| Set-up | In own files | Local files | Spongepool |
+|---|---|---|---|
+| 64dab70, 12 GiB idle, a disk of 32 GiB; local files exceed the dirty limit | 3.1 GiB | 43.1, 19.3, 18.9 | 8.5, 8.3, 8.0 |
+| The VM's own disk, with 24 GB free | 2.1 GiB | 3.1, 3.7, 3.5 | **5.7, 5.5, 5.4** |
+| The same with files of 448 KiB | All | 1.4, 1.5, 1.6 | 1.2, 1.4, 1.4 |
+
+So the goal is met within the grant, and missed where half of the bytes take the node's path. The full size within the grant needs
+over 40 GiB of free disk space, and was not measured: emulated disks of 200 GiB filled the VM.

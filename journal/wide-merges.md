@@ -103,3 +103,54 @@ collector, the misses, which were not counted in that order, and the core execut
 Without lenders, 5,000 runs were timed once on a disk eight times as fast (1 ms, 1,200 MiB/s). Local files took 51.3 s with 40,300
 seeks, and Spongepool 43.3 s with 39,300. At the real rate that would be about 350 s for both, which does not explain the earlier
 run of over 850 s. That size was not run again.
+
+## Read-ahead outside the task's memory
+
+At 64dab70, 10,000 runs took 2.7 s to write and 7.6 s to read, against 1.1 and 0.8 s for 100 runs. A run was 2 puts of 105 KB
+(a mirror), 26 reads of 4 KiB and 13 gets of 8 KiB. While reading, the core executor was busy for about 60% of the time and the
+collector for 20%. The task has 1.5 pages for each run, so its reads cannot be longer, and many wait for a round trip.
+
+Above 6,144 streams, `UnmappedSegmentPool` now gives each a range of 16 KiB in the node's shared memory, which the task reads with
+`pread`. A mapping would count toward the task's resident size. The node truncates these files when it frees them, because a child
+process can inherit the descriptors. The scenario's owner grants 96 MiB, so 4,000 of the runs keep reads of 4 KiB.
+
+Seconds to read 10,000 runs on a quiet 8-core VM, one run each. The VM drifts by a tenth, so smaller differences mean little.
+
+| Variant | Seconds | Outcome |
+|---|---|---|
+| 64dab70 | 7.6, 8.3 | |
+| Unmapped ranges | 4.4 | Kept |
+| With `client-buffer.size` of 1 GiB: 16 KiB for every run; 32 KiB without the node's prefetch | 4.0; 3.9 | So the read buffer is not lent to the segments |
+| 16 KiB for every run without the node's prefetch; and with first ranges of different lengths | 4.0; 3.9 | No gain from spreading the refills over the passes |
+| The first of those with an initial heap of 256 MiB | 3.4 | Not kept, as before |
+| Waking a peer event loop after 12 frames | 5.0, at 39 core-seconds against 34 | Wrong guess: that the stages ran in turn. Smaller batches only cost CPU |
+| That, with staggered ranges and prefetch batches of 128; and with `NewRatio=1`; or with ranges of 8 KiB | 4.7; 4.9; 4.9 | Not kept |
+| Requesting one segment at a time; 16 | 5.1; 4.5 | 16 kept |
+| Unmapped ranges for 2,000 runs; 5,000; 5,000 with ranges cut to fit the grant | 2.1; 3.5; 3.5 | No gain over 2.1 and 3.6, hence the threshold |
+
+**The owner was killed for lack of memory** in one run of the last variant, since the segments added to a full read cache. Requests
+of such a merge now carry `RANDOM`, so the segments replace the cache. That fetches 1.08 times the bytes, because a session's first
+files have blocks longer than a range. A file with eight consecutive requests is still prefetched.
+
+Three alternating runs of `wide-merge`, in seconds. The new build also had a change to `RegionPool` that was dropped unmeasured.
+
+| | 64dab70 | After |
+|---|---|---|
+| 100 runs | 1.8, 1.8, 1.8 | 1.9, 1.8, 1.8 |
+| 5,000 | 5.9, 5.8, 5.7 | 6.2, 6.1, 5.7 |
+| 10,000 | 9.3, 10.2, 10.4 | 7.1, 7.9, 7.0 |
+| The owner's peak resident MiB, with 512 MiB of headroom | 492, 485, 493 | 480, 495, 488 |
+
+**Twice the time of 100 runs is still missed: it is four times.** The link needs 2.5 s for mirrored files, and writing takes 2.5 to
+2.9 s. The task's own calls take 1.5 s even when none waits. The nodes use 36 core-seconds in both versions, against 11 for 100 runs, with
+a flat profile: the gain is in the task's waits. Stripes across files would halve the bytes written. Wide merges from disks were not timed again.
+
+**Open: the owner uses nearly all of that headroom, before and after.** `RegionPool` keeps up to 256 MiB of idle buffers, and a merge needs
+other sizes than its writes. Unmapping idle regions above 32 MiB for each new mapping was tried in three alternating runs, the first
+while the VM was slow. It was not kept, since its cost at the peak was not measured.
+
+| | As committed | With the unmapping |
+|---|---|---|
+| Peak resident MiB | 448, 481, 483 | 407, 408, 460 |
+| 100 runs, s | 2.3, 1.8, 1.8 | 2.7, 2.0, 1.9 |
+| 10,000 runs, s | 9.4, 8.1, 8.0 | 14.5, 8.6, 7.5 |
