@@ -169,6 +169,13 @@ public final class SegmentStore implements DiskStore {
         });
     }
 
+    @Override
+    public void expediteEviction(long address) {
+        DiskAddress slot = DiskAddress.decode(address);
+        Segment segment = getSegment(slot);
+        segment.volume.writeBack.expediteSlot(segment, slot.toRange());
+    }
+
     /** The kernel drops the pages of a slot in the order in which they were written, so the first one decides. */
     @Override
     public void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback) {

@@ -155,6 +155,15 @@ final class WriteBackQueue {
         }
     }
 
+    /** Makes an awaited slot urgent, unless it is already submitted. */
+    void expediteSlot(Segment segment, Range range) {
+        DirtySegment dirty = dirtySegments.get(segment);
+        if (dirty != null && dirty.awaitedOffsets.contains(range.offset())) {
+            dirty.urgent = true;
+            volume.device.requestDispatch();
+        }
+    }
+
     /** Reports all dirty slots as unreliable, and stops counting them. */
     void abandonAllSlots() {
         Set<Long> addresses = new LinkedHashSet<>();

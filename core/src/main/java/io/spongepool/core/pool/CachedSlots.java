@@ -4,16 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
-import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
 import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 
 /** The slots that one role keeps in the page cache. It evicts those over a limit, and finds those the kernel dropped. */
 public final class CachedSlots {
@@ -25,13 +27,16 @@ public final class CachedSlots {
 
     private record Slot(int bytes, Runnable onEvicted) {}
 
-    private final NodeContext context;
+    private final Scheduler scheduler;
     private final DiskStore disk;
     private final ByteCounter usedBytes;
     /** Oldest first. Those are the most likely to be on disk already. */
     private final Map<Long, Slot> residentSlots = new LinkedHashMap<>();
 
     private final Map<Long, Slot> evictingSlots = new HashMap<>();
+    /** The evictions that are not urgent. */
+    private final Set<Long> releasedAddresses = new LinkedHashSet<>();
+
     private final ByteCounter evictingBytes = new ByteCounter("evictions");
     private final Trigger eviction;
     private final Queue<Long> uncheckedAddresses = new ArrayDeque<>();
@@ -39,11 +44,11 @@ public final class CachedSlots {
     private long lastPassNanos = Durations.NEVER;
     private boolean checking;
 
-    CachedSlots(NodeContext context, String name) {
-        this.context = context;
-        this.disk = context.environment.disk();
+    CachedSlots(Scheduler scheduler, DiskStore disk, String name) {
+        this.scheduler = scheduler;
+        this.disk = disk;
         this.usedBytes = new ByteCounter(name);
-        this.eviction = new Trigger(context.environment.scheduler(), this::evictExcess);
+        this.eviction = new Trigger(scheduler, this::evictExcess);
     }
 
     /** Returns the memory in use, including that of unfinished writes. */
@@ -65,6 +70,7 @@ public final class CachedSlots {
     /** Forgets a slot, if it is known. Its {@code onEvicted} does not run. */
     public void removeSlot(long address) {
         residentSlots.remove(address);
+        releasedAddresses.remove(address);
         Slot slot = evictingSlots.remove(address);
         if (slot != null) {
             evictingBytes.subtract(slot.bytes());
@@ -86,13 +92,14 @@ public final class CachedSlots {
     public void releaseSlot(long address) {
         Slot slot = evictingSlots.size() < MAX_EVICTION_COUNT / 2 ? residentSlots.remove(address) : null;
         if (slot != null) {
+            releasedAddresses.add(address);
             startEviction(address, slot, false);
         }
     }
 
     void onTick() {
-        if (uncheckedAddresses.isEmpty() && context.getNanos() - lastPassNanos >= MIN_PASS_INTERVAL_NANOS) {
-            lastPassNanos = context.getNanos();
+        if (uncheckedAddresses.isEmpty() && scheduler.getNanos() - lastPassNanos >= MIN_PASS_INTERVAL_NANOS) {
+            lastPassNanos = scheduler.getNanos();
             uncheckedAddresses.addAll(residentSlots.keySet());
         }
         if (!checking) {
@@ -107,6 +114,11 @@ public final class CachedSlots {
     }
 
     private void evictExcess() {
+        // They count against the excess below, so they must not be slower than the evictions that they replace.
+        if (usedBytes.get() > limitBytes) {
+            releasedAddresses.forEach(disk::expediteEviction);
+            releasedAddresses.clear();
+        }
         Iterator<Map.Entry<Long, Slot>> entries = residentSlots.entrySet().iterator();
         while (entries.hasNext()
                 && evictingSlots.size() < MAX_EVICTION_COUNT

@@ -41,8 +41,8 @@ public final class Capacity {
     public Capacity(NodeContext context) {
         this.context = context;
         disk = context.environment.disk();
-        localMemory = new CachedSlots(context, "local memory");
-        lentMemory = new CachedSlots(context, "lent memory");
+        localMemory = new CachedSlots(context.environment.scheduler(), disk, "local memory");
+        lentMemory = new CachedSlots(context.environment.scheduler(), disk, "lent memory");
         budget = new ReleaseBudget(context.settings, disk);
         writeQueue = new WriteQueue(context.environment.scheduler(), disk, budget);
         disk.setListener(new DiskStore.Listener() {

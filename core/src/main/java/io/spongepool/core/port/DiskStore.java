@@ -50,6 +50,9 @@ public interface DiskStore extends ChunkStore {
      */
     void evict(long address, boolean urgent, Runnable onComplete);
 
+    /** Makes the write of an eviction in progress urgent. */
+    void expediteEviction(long address);
+
     /** Finds those of {@code addresses} that the kernel has dropped from the page cache. */
     void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback);
 

@@ -54,7 +54,7 @@ public abstract class StoreTestBase implements DiskStore.Listener, EventLog {
     }
 
     /** Writes to the streams in turn. The result receives the addresses as the writes complete. */
-    List<Long> writeSlots(int slotCount, int slotBytes, int streamCount) {
+    protected List<Long> writeSlots(int slotCount, int slotBytes, int streamCount) {
         List<Long> addresses = new ArrayList<>();
         for (int index = 0; index < slotCount; index++) {
             store.write(disk.createPayload(slotBytes), index % streamCount, Callback.of(addresses::add, failures::add));
@@ -76,7 +76,7 @@ public abstract class StoreTestBase implements DiskStore.Listener, EventLog {
         addresses.forEach(address -> store.evict(address, urgent, () -> evictionCount++));
     }
 
-    List<Long> writeEvictedSlots(int slotCount, int streamCount) {
+    protected List<Long> writeEvictedSlots(int slotCount, int streamCount) {
         List<Long> addresses = writeSlots(slotCount, MIB, streamCount);
         evictSlots(addresses, false);
         clock.runForMillis(slotCount * 20L + 2000);
@@ -85,7 +85,7 @@ public abstract class StoreTestBase implements DiskStore.Listener, EventLog {
         return addresses;
     }
 
-    void readSlot(long address, Runnable onComplete) {
+    protected void readSlot(long address, Runnable onComplete) {
         store.read(
                 address,
                 0,

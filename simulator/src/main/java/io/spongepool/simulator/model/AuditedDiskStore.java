@@ -73,6 +73,13 @@ final class AuditedDiskStore implements DiskStore {
     }
 
     @Override
+    public void expediteEviction(long address) {
+        Violation.check(evictedAddresses.contains(address), "Accounting: slot {0} is not being evicted", address);
+        node.lastEvictionNanos = node.queue.getNanos();
+        store.expediteEviction(address);
+    }
+
+    @Override
     public void findEvictedSlots(List<Long> addresses, Consumer<List<Long>> callback) {
         store.findEvictedSlots(addresses, evicted -> {
             // The caller waits for the end of an eviction that it has started meanwhile.
