@@ -140,7 +140,8 @@ With 16 threads, a wall-clock profile had a third of the writers' time in waits 
 monitor was held while a segment was created, which included `Files.getFileStore`. Segments are now created outside it, the file
 system's type comes from the mount table, an early request for a grant never waits for the lock, and the connection starts at an
 eighth of the initial grant. These were not timed apart. Setting the length on every file system was simpler, but tests take a
-segment's length for its allocated bytes.
+segment's length for its allocated bytes. The parser of the mount table was removed again: outside the monitor, the library's call delays no
+other writer.
 
 Three alternating runs, each the median of three tasks, in ms:
 

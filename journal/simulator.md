@@ -127,9 +127,9 @@ A trace of the evictions at 6845ee8 shows the cause. The lender had 6.4 MB of ch
 when a reclaim asked for 5.7 MB. `CachedSlots` subtracts those, so it started no other. Its memory fell by a chunk every 143 ms, the full rate
 of its disk, from 110 ms after the request. So the promise held in this seed, and the check is stricter than the promise.
 
-Nothing was fixed. The seed has passed since 31bb6ad only because its events changed, and another seed can fail in the same way. A
-weakness remains behind it: such evictions are not urgent, so beside reads they get half of the disk's time and not eight ninths. The remedy
-is to make them urgent at a reclaim, and not to change the check.
+The seed passed from 31bb6ad on only because its events changed. A weakness was behind it: such evictions were not urgent, so beside reads
+they got half of the disk's time and not eight ninths. `CachedSlots` now expedites them once it exceeds its limit, and the check counts
+that call as a start. `CachedSlotsTest` times both cases.
 
 ## A constant that did not scale
 

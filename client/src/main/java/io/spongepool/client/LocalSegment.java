@@ -1,11 +1,9 @@
 package io.spongepool.client;
 
-import java.io.ByteArrayOutputStream;
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.util.BitSet;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -67,7 +65,9 @@ final class LocalSegment {
     /** XFS allocates as much again ahead of writes that extend a file, and keeps that while the file is open. */
     void preventSpeculativeAllocation() {
         try {
-            if (findFileSystemType(path.getCanonicalPath(), readMountTable()).equals("xfs")) {
+            if (Files.getFileStore(path.getAbsoluteFile().toPath().resolveSibling("."))
+                    .type()
+                    .equals("xfs")) {
                 file.setLength((long) maxPageCount * PAGE_BYTES);
             }
         } catch (IOException ignored) {
@@ -173,36 +173,6 @@ final class LocalSegment {
         } finally {
             lock.unlock();
         }
-    }
-
-    /** Returns the type of the last mount in {@code mountTable} that has the longest prefix of {@code canonicalPath}. */
-    static String findFileSystemType(String canonicalPath, String mountTable) {
-        String type = "";
-        int maxLength = 0;
-        for (String line : mountTable.split("\n", 0)) {
-            String[] fields = line.split(" ", 4);
-            if (fields.length == 4
-                    && fields[1].length() >= maxLength
-                    && (fields[1].equals("/")
-                            || canonicalPath.startsWith(
-                                    fields[1].replace("\\040", " ").concat("/")))) {
-                maxLength = fields[1].length();
-                type = fields[2];
-            }
-        }
-        return type;
-    }
-
-    /** {@code Files.getFileStore} reads it too, but a new JVM has to load its classes. */
-    private static String readMountTable() throws IOException {
-        ByteArrayOutputStream text = new ByteArrayOutputStream();
-        try (InputStream input = new FileInputStream("/proc/self/mounts")) {
-            byte[] bytes = new byte[PAGE_BYTES];
-            for (int count = input.read(bytes); count >= 0; count = input.read(bytes)) {
-                text.write(bytes, 0, count);
-            }
-        }
-        return text.toString("UTF-8");
     }
 
     private static int alignPage(int page, long filePage, int alignment) {
