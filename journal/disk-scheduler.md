@@ -222,7 +222,10 @@ During a reclaim, on a scripted busy disk of 100 MiB/s:
 | Eight bytes of the reclaim for each direct one | Once the disk no longer counted as contended, a direct turn had one slot |
 | **The same, with whole turns** | 244 MiB of direct writes during 2,000 MiB, at most 3.3 s apart |
 
-With it `reclaim-small`, variant `all-busy`, took 27.2 s against 33.5 s, one run each. The lenders held 0.82 GB and not the required 0.9.
+**Not explained:** with it (784b80b), the reclaim of `reclaim-small`, variant `all-busy`, took 27.2, 43.9 and 58.2 s. It took 33.5 and
+27.6 s at 64dab70, and 30.7 s with the reclaim first. That commit also lets a reclaim's short extents start without waiting, which
+halved the time of 500 streams on the scripted disk, but which the kernel throttles more. The longest call took 35 to 68 s, against
+3.3, 40.6 and 3.5 s. In those three runs and in one of 64dab70, the lenders held 0.8 GB and not the required 0.9.
 
 ### Fast busy disks
 
