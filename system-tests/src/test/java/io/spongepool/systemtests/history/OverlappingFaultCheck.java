@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Injects owner restarts and reclaims of all lenders while one lender has failed. The promises cover each such
- * combination, so no call may fail. Only the capacities differ from the default settings. Only
+ * combination, so no call may fail. Only capacities and one link rate differ from the default settings. Only
  * {@code -Dtest=OverlappingFaultCheck} runs it; the properties {@code check.seed} and {@code check.minutes} select the
  * schedule and its length.
  */
@@ -80,6 +81,13 @@ class OverlappingFaultCheck extends FaultTestBase {
                 .nodeCount(NODE_COUNT)
                 .diskBytes(3072 * MIB)
                 .setting(OWNER, "disk.size", "384m");
+        if (seed % 2 == 0) {
+            // With an uncapped pool and a disk that is faster than the link, tasks write large spills to their own
+            // files.
+            builder.setting(OWNER, "memory.size", "auto")
+                    .setting(OWNER, "disk.size", "1g")
+                    .setting(OWNER, "network.link-rate", "500 Mbit/s");
+        }
         network.createNamespaces(builder, NODE_COUNT);
         for (int index = 0; index < LENDER_COUNT; index++) {
             disks.add(registerResource(new TestDisk(directory.resolve("mount-" + index), "ext4", "2G")));
@@ -88,7 +96,22 @@ class OverlappingFaultCheck extends FaultTestBase {
                     "disk.directories",
                     disks.get(index).getDirectory() + "," + directory.resolve("node-" + index + "/disk"));
         }
-        return builder;
+        return builder.setting(OTHER_OWNER, "disk.directories", startBusyDisk().toString());
+    }
+
+    /** Another job writes to this disk without a sync, so that its node uses direct I/O. */
+    private Path startBusyDisk() throws Exception {
+        TestDisk disk = registerResource(new TestDisk(directory.resolve("busy-mount"), "ext4", "4G"));
+        disk.setWriteRate(100 * MIB);
+        Path file = disk.getDirectory().resolveSibling("other-job");
+        Process job = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "while dd if=/dev/zero of=\"$0\" bs=1M count=64 oflag=direct conv=notrunc status=none; do :; done",
+                        file.toString())
+                .start();
+        registerResource(() -> job.destroyForcibly().waitFor());
+        return disk.getDirectory();
     }
 
     private void replaceFinishedLoads() throws Exception {
