@@ -114,7 +114,7 @@ public final class Settings {
             "short-circuit.size",
             AUTO,
             SIZE,
-            "The cap on the bytes that one session [writes to its own files](client.md#the-short-circuit) in `disk.directories`. With `auto`, only the pool limits them. With 0, all bytes pass through the node.");
+            "The cap on the bytes that one session [writes to its own files](client.md#the-short-circuit) in `disk.directories`. With `auto`, only the node's grant limits them. With 0, all bytes pass through the node.");
     public static final Setting<List<Path>> DISK_DIRECTORIES = defineSetting(
             "disk.directories",
             "/var/lib/spongepool",
