@@ -37,7 +37,7 @@ public final class CachedSlots {
     /** The evictions that are not urgent. */
     private final Set<Long> releasedAddresses = new LinkedHashSet<>();
 
-    private final ByteCounter evictingBytes = new ByteCounter("evictions");
+    private final ByteCounter urgentBytes = new ByteCounter("urgent evictions");
     private final Trigger eviction;
     private final Queue<Long> uncheckedAddresses = new ArrayDeque<>();
     private long limitBytes = Long.MAX_VALUE;
@@ -70,10 +70,9 @@ public final class CachedSlots {
     /** Forgets a slot, if it is known. Its {@code onEvicted} does not run. */
     public void removeSlot(long address) {
         residentSlots.remove(address);
-        releasedAddresses.remove(address);
         Slot slot = evictingSlots.remove(address);
         if (slot != null) {
-            evictingBytes.subtract(slot.bytes());
+            urgentBytes.subtract(releasedAddresses.remove(address) ? 0 : slot.bytes());
             requestEviction();
         }
     }
@@ -114,15 +113,18 @@ public final class CachedSlots {
     }
 
     private void evictExcess() {
-        // They count against the excess below, so they must not be slower than the evictions that they replace.
-        if (usedBytes.get() > limitBytes) {
-            releasedAddresses.forEach(disk::expediteEviction);
-            releasedAddresses.clear();
+        // Released slots go first, since their writes are already queued.
+        Iterator<Long> addresses = releasedAddresses.iterator();
+        while (addresses.hasNext() && usedBytes.get() - urgentBytes.get() > limitBytes) {
+            long address = addresses.next();
+            addresses.remove();
+            urgentBytes.add(requireNonNull(evictingSlots.get(address)).bytes());
+            disk.expediteEviction(address);
         }
         Iterator<Map.Entry<Long, Slot>> entries = residentSlots.entrySet().iterator();
         while (entries.hasNext()
                 && evictingSlots.size() < MAX_EVICTION_COUNT
-                && usedBytes.get() - evictingBytes.get() > limitBytes) {
+                && usedBytes.get() - urgentBytes.get() > limitBytes) {
             Map.Entry<Long, Slot> entry = entries.next();
             long address = entry.getKey();
             Slot slot = entry.getValue();
@@ -133,7 +135,7 @@ public final class CachedSlots {
 
     private void startEviction(long address, Slot slot, boolean urgent) {
         evictingSlots.put(address, slot);
-        evictingBytes.add(slot.bytes());
+        urgentBytes.add(urgent ? slot.bytes() : 0);
         disk.evict(address, urgent, () -> finishEviction(evictingSlots, address, slot));
     }
 
