@@ -129,7 +129,12 @@ of its disk, from 110 ms after the request. So the promise held in this seed, an
 
 The seed passed from 31bb6ad on only because its events changed. A weakness was behind it: such evictions were not urgent, so beside reads
 they got half of the disk's time and not eight ninths. `CachedSlots` now expedites them once it exceeds its limit, and the check counts
-that call as a start. `CachedSlotsTest` times both cases.
+that call as a start. `CachedSlotsTest` times both cases. Only as many are expedited as cover the excess.
+
+Seed 2007967, one of 12,000, then failed the same check. Wrong guess: that the first version, which expedited all for any excess, had left
+the next reclaim nothing to start. In fact a memory pressure of 14 ms had started the urgent eviction of every lent chunk, on a disk of
+384 KiB/s, and a reclaim followed 1.8 s later. No system can start those evictions again, so the check was wrong. It now subtracts the bytes
+under urgent eviction from the excess. Unlike 4484093, it still fails if one byte of the excess is not being evicted.
 
 ## A constant that did not scale
 

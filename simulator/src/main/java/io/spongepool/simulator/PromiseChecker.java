@@ -85,13 +85,17 @@ final class PromiseChecker {
                 withSpace.size());
     }
 
-    /** Checks in 2 s that {@code lender} has started to evict what exceeds {@code limitBytes}. */
+    /**
+     * Checks in 2 s that {@code lender} has started to evict what exceeds {@code limitBytes}. Earlier evictions count only
+     * if they are urgent and cover the whole excess.
+     */
     static void expectEvictionStart(SimulatedNode lender, long limitBytes) {
         long startNanos = lender.queue.getNanos();
         lender.queue.schedule(
                 2 * Durations.SECOND,
                 () -> Violation.check(
-                        lender.getLentCacheBytes() <= Math.max(limitBytes, lender.lendLimitBytes)
+                        lender.getLentCacheBytes() - lender.getReclaimingBytes()
+                                        <= Math.max(limitBytes, lender.lendLimitBytes)
                                 || lender.lastEvictionNanos >= startNanos
                                 || lender.faultyUntilNanos >= startNanos,
                         "P3: {0} has not started to evict after 2 s",
