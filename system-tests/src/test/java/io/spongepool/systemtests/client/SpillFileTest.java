@@ -34,9 +34,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+// One test counts the descriptors of the whole JVM, which concurrent test classes also open.
+@Isolated
 class SpillFileTest extends SharedClusterTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 4091, 4092, 4093, 4096, 64 * 4092, 256 * 4092, 256 * 4092 + 1, 80 * MIB + 7})
