@@ -134,7 +134,9 @@ that call as a start. `CachedSlotsTest` times both cases. Only as many are exped
 Seed 2007967, one of 12,000, then failed the same check. Wrong guess: that the first version, which expedited all for any excess, had left
 the next reclaim nothing to start. In fact a memory pressure of 14 ms had started the urgent eviction of every lent chunk, on a disk of
 384 KiB/s, and a reclaim followed 1.8 s later. No system can start those evictions again, so the check was wrong. It now subtracts the bytes
-under urgent eviction from the excess. Unlike 4484093, it still fails if one byte of the excess is not being evicted.
+under urgent eviction from the excess. Unlike 4484093, that excuses nothing unless they cover all of it. An independent review with five mutations
+found two gaps in the first version: stalled evictions counted for ever, and slots that had already left the page cache were subtracted twice.
+The check now requires that the lent bytes have fallen, and counts only cached slots.
 
 ## A constant that did not scale
 

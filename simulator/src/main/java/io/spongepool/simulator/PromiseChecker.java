@@ -87,19 +87,20 @@ final class PromiseChecker {
 
     /**
      * Checks in 2 s that {@code lender} has started to evict what exceeds {@code limitBytes}. Earlier evictions count only
-     * if they are urgent and cover the whole excess.
+     * if they are urgent, cover the whole excess and make progress.
      */
     static void expectEvictionStart(SimulatedNode lender, long limitBytes) {
         long startNanos = lender.queue.getNanos();
-        lender.queue.schedule(
-                2 * Durations.SECOND,
-                () -> Violation.check(
-                        lender.getLentCacheBytes() - lender.getReclaimingBytes()
-                                        <= Math.max(limitBytes, lender.lendLimitBytes)
-                                || lender.lastEvictionNanos >= startNanos
-                                || lender.faultyUntilNanos >= startNanos,
-                        "P3: {0} has not started to evict after 2 s",
-                        lender.info));
+        long startBytes = lender.getLentCacheBytes();
+        lender.queue.schedule(2 * Durations.SECOND, () -> {
+            long coveredBytes = lender.getLentCacheBytes() < startBytes ? lender.getReclaimingBytes() : 0;
+            Violation.check(
+                    lender.getLentCacheBytes() - coveredBytes <= Math.max(limitBytes, lender.lendLimitBytes)
+                            || lender.lastEvictionNanos >= startNanos
+                            || lender.faultyUntilNanos >= startNanos,
+                    "P3: {0} has not started to evict after 2 s",
+                    lender.info);
+        });
     }
 
     /** Checks in 60 s that the bytes of {@code source} are gone from every node that has been reachable since. */

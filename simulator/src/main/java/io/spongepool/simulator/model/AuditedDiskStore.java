@@ -35,7 +35,7 @@ final class AuditedDiskStore implements DiskStore {
     /** Returns the lent bytes whose urgent eviction is in progress. */
     long getReclaimingBytes() {
         return urgentAddresses.stream()
-                .filter(lentAddresses::contains)
+                .filter(node.disk::isLent)
                 .mapToLong(address -> DiskAddress.decode(address).length())
                 .sum();
     }
