@@ -67,3 +67,20 @@ task's merge, 25 s. The owners' disk tiers took 2.5% of the bytes, where 1869e75
 
 On one 8-core VM, three runs of the same commit gave 16.1, 15.7 and 17.8 s for `single-small` (local files: 91.9, 91.3, 91.3), and
 16.1, 16.2 and 18.8 s for `busy-disk-small` (108.6, 108.4, 109.2). The other job lost 7 to 8% of its rate, against 95%.
+
+## With own files on fast disks
+
+71823e7 and cb174c9 ran alternately on 32 cores; seconds of the slowest tasks and, in brackets, of the mean task.
+
+| Scenario | cb174c9 | 71823e7 |
+|---|---|---|
+| `peak` | 47.6, 46.2, 48.0 (37.5, 36.1, 38.8) | 34.9, 35.3, 34.7 (22.4, 22.2, 23.0) |
+| `fast-disk` | 5.1, 5.0, 5.8 (1.7, 1.6, 1.8) | 6.9, 5.9, 6.2 (1.7, 1.6, 1.6) |
+| `fault-peak`, `kill` | | 36.5, 35.6, 35.9 (24.6, 23.4, 23.5); longest calls 1.4, 2.1, 1.2 |
+| `fault-peak`, `repair`: until no stripe is degraded | | 44.1, 44.9, 46.1 |
+
+`fast-disk` at full size is still slower than cb174c9, although it gained 1.1x with 15 workers. It sent one byte for each spilled one, so
+most owners got no grant of disk space. They probably measured their disks as slower than the link, as in one of the smaller runs.
+
+`reclaim-small`, variant `all-busy`, took 37.3 s at 96cab34, with a longest call of 45 s. Exclusive write-backs for all urgent extents were
+tried against the spread of that time, and not kept: 26.5 and 47.8 s, with calls of 28 and 55 s.
