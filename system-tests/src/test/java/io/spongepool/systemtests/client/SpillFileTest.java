@@ -228,6 +228,20 @@ class SpillFileTest extends SharedClusterTest {
         await().atMost(Duration.ofSeconds(60)).until(() -> owner.getMetric("STAGING_BYTES") == 0);
     }
 
+    /** A session of this size connects to its node even with the short circuit, and disconnects in the background. */
+    @Test
+    void releasesDescriptorsOfConnectedSessions() throws IOException {
+        int descriptorCount = Path.of("/proc/self/fd").toFile().list().length;
+        for (int seed = 0; seed < 100; seed++) {
+            try (SpillSession shortSession = SpillSession.open(owner.getSocket(), "task " + seed)) {
+                verifyFile(writeFile(shortSession, seed, 2 * MIB), seed, 2 * MIB);
+            }
+        }
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() ->
+                        assertThat(Path.of("/proc/self/fd").toFile().list()).hasSizeLessThan(descriptorCount + 20));
+    }
+
     @Test
     void releasesDescriptorsAndMappingsOnClose() throws IOException {
         int descriptorCount = Path.of("/proc/self/fd").toFile().list().length;
