@@ -136,7 +136,8 @@ the next reclaim nothing to start. In fact a memory pressure of 14 ms had starte
 384 KiB/s, and a reclaim followed 1.8 s later. No system can start those evictions again, so the check was wrong. It now subtracts the bytes
 under urgent eviction from the excess. Unlike 4484093, that excuses nothing unless they cover all of it. An independent review with five mutations
 found two gaps in the first version: stalled evictions counted for ever, and slots that had already left the page cache were subtracted twice.
-The check now requires that the lent bytes have fallen, and counts only cached slots.
+The check now requires that the lent bytes have fallen, and counts only cached slots. A free also lowers those bytes, so it could hide stalled
+evictions. Requiring a completed eviction instead was tried, and fails in the same seed although the disk is busy: one write-back of 1 MiB takes 2.7 s there.
 
 ## A constant that did not scale
 
