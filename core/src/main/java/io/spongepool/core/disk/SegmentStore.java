@@ -46,6 +46,7 @@ public final class SegmentStore implements DiskStore {
     private final DiskContext context;
     private final Map<Long, Pin> pinsByAddress = new HashMap<>();
     private final Set<Long> unlocatedAddresses = new LinkedHashSet<>();
+    private final Set<Long> nonUrgentEvictionAddresses = new HashSet<>();
     private long lastTickNanos;
     private long lastPassNanos = Durations.NEVER;
     private long tickSequence;
@@ -158,11 +159,15 @@ public final class SegmentStore implements DiskStore {
         DiskAddress slot = DiskAddress.decode(address);
         Segment segment = getSegment(slot);
         Range range = slot.toRange();
+        if (!urgent) {
+            nonUrgentEvictionAddresses.add(address);
+        }
         segment.volume.writeBack.waitForSlot(segment, range, urgent, written -> {
+            boolean urgentDrop = !nonUrgentEvictionAddresses.remove(address);
             markEvicted(segment, range);
             // A dirty page stays, and is dropped by a repeat once the disk has recovered.
             if (segment.liveRanges.contains(range)) {
-                context.dropper.evictRange(segment, range, urgent, onComplete);
+                context.dropper.evictRange(segment, range, urgentDrop, onComplete);
             } else {
                 onComplete.run();
             }
@@ -173,6 +178,7 @@ public final class SegmentStore implements DiskStore {
     public void expediteEviction(long address) {
         DiskAddress slot = DiskAddress.decode(address);
         Segment segment = getSegment(slot);
+        nonUrgentEvictionAddresses.remove(address);
         segment.volume.writeBack.expediteSlot(segment, slot.toRange());
     }
 

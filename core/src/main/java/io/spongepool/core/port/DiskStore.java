@@ -50,7 +50,7 @@ public interface DiskStore extends ChunkStore {
      */
     void evict(long address, boolean urgent, Runnable onComplete);
 
-    /** Makes the write of an eviction in progress urgent. */
+    /** Makes an eviction that still waits for its write urgent. */
     void expediteEviction(long address);
 
     /** Finds those of {@code addresses} that the kernel has dropped from the page cache. */

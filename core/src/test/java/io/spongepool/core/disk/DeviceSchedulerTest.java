@@ -327,6 +327,22 @@ class DeviceSchedulerTest extends StoreTestBase {
     }
 
     @Test
+    void countsAndDropsSharedPagesOfExpeditedEviction() {
+        disk.largePageBytes = 256 << 10;
+        startStore(disk);
+        long address = writeSlots(4, 20 << 10, 1).get(1);
+        evictSlots(List.of(address), false);
+
+        store.expediteEviction(address);
+        measureMillisUntil(() -> evictionCount > 0);
+
+        assertThat(store.getUndroppedBytes()).isEqualTo(20 << 10);
+        clock.runForMillis(3000);
+        assertThat(store.isCached(address)).isFalse();
+        assertThat(store.getUndroppedBytes()).isZero();
+    }
+
+    @Test
     void repeatsDropsUntilLargePagesAreGone() {
         disk.largePageBytes = 256 << 10;
         startStore(disk);
