@@ -236,9 +236,7 @@ public final class Owner {
         appends.admitAppends();
         flusher.flushStaging(appends.isBlocked());
         repairer.startRepairs();
-        if (appends.isBlocked() && flusher.getUnplaceableSlotBytes() > 0) {
-            sweep.requestSweep(flusher.getUnplaceableSlotBytes());
-        }
+        sweep.setBlockedSlotBytes(appends.isBlocked() ? flusher.getUnplaceableSlotBytes() : 0);
     }
 
     /** Keeps other owners off the disks while local tasks wait for them, or have much to read back from them. */

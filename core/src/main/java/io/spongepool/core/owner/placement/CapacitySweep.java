@@ -47,6 +47,7 @@ public final class CapacitySweep {
     /** Every reachable member is known and has answered. */
     private boolean conclusive;
 
+    private int blockedSlotBytes;
     private int probeCount;
     private int answerCount;
     private long nextStartNanos = Durations.NEVER;
@@ -68,6 +69,17 @@ public final class CapacitySweep {
         this.listener = listener;
     }
 
+    /**
+     * Requests a sweep for the slot size that blocks appends, unless it is 0. That size overrides other requests, which
+     * may repeat forever: a sweep for another size can neither unblock the appends nor refuse them.
+     */
+    public void setBlockedSlotBytes(int slotBytes) {
+        blockedSlotBytes = slotBytes;
+        if (slotBytes > 0) {
+            requestSweep(slotBytes);
+        }
+    }
+
     /** Starts a sweep unless one is running or has just ended. */
     public void requestSweep(int slotBytes) {
         if (running || context.getNanos() < nextStartNanos) {
@@ -85,7 +97,7 @@ public final class CapacitySweep {
                     members.forEach(member -> nodes.add(member.node()));
                     firstUnansweredNanos.keySet().retainAll(nodes);
                     unprobedNodes.addAll(nodes);
-                    probeMembers(slotBytes);
+                    probeMembers(blockedSlotBytes > 0 ? blockedSlotBytes : slotBytes);
                 }));
     }
 
