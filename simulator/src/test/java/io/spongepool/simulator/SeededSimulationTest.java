@@ -19,6 +19,13 @@ class SeededSimulationTest {
                         .doesNotThrowAnyException());
     }
 
+    /** Each of these seeds has found a bug that is described in journal/simulator.md. */
+    @ParameterizedTest
+    @ValueSource(ints = {3013282, 3042151})
+    void keepsPromisesInRareCase(int seed) {
+        assertThatCode(() -> SeededSimulation.run(seed)).doesNotThrowAnyException();
+    }
+
     @Test
     void replaysSeedExactly() {
         for (int seed = 0; seed < 10; seed++) {

@@ -113,7 +113,7 @@ final class DiskContext {
 
     Segment addInheritedSegment(Volume volume, long id, int length) {
         Segment segment = new Segment(volume, id);
-        segment.hasUntrackedPages = true;
+        segment.untrackedRanges.add(new Range(0, length));
         segment.appendOffset = length;
         segment.freedRanges.add(new Range(0, length));
         segmentsById.put(id, segment);

@@ -66,7 +66,8 @@ final class PageDropper {
     /** Stops the repeats for a range that is about to be read. */
     void keepRange(Segment segment, Range range) {
         Drops drops = undroppedEvictions.get(segment);
-        if (drops != null) {
+        // The repeats also count the pages that the disk has refused.
+        if (drops != null && !segment.writeBackFailed) {
             drops.ranges.remove(range);
         }
     }
@@ -115,8 +116,11 @@ final class PageDropper {
     }
 
     /** Without {@code eviction}, pages that stay are not dropped again. */
-    private void dropRanges(Segment segment, List<Range> ranges, @Nullable Drops eviction, Runnable onComplete) {
-        if (segment.writeBackFailed || segment.liveRanges.isEmpty() || ranges.isEmpty()) {
+    private void dropRanges(
+            Segment segment, List<Range> requestedRanges, @Nullable Drops eviction, Runnable onComplete) {
+        List<Range> ranges =
+                segment.writeBackFailed ? excludeRefusedPages(segment, requestedRanges, eviction) : requestedRanges;
+        if (segment.liveRanges.isEmpty() || ranges.isEmpty()) {
             scheduler.schedule(0, onComplete);
             return;
         }
@@ -132,6 +136,22 @@ final class PageDropper {
                         },
                         // A deleted file has no pages, and a read reports any other error.
                         failure -> onComplete.run()));
+    }
+
+    /** Pages that the disk has refused are the only copy. They stay, and count as undropped, until their slots are freed. */
+    private List<Range> excludeRefusedPages(Segment segment, List<Range> ranges, @Nullable Drops eviction) {
+        RangeSet writtenRanges = new RangeSet();
+        RangeSet refusedRanges = new RangeSet();
+        for (Range range : ranges) {
+            writtenRanges.addDifference(range, segment.untrackedRanges);
+            refusedRanges.addIntersection(range, segment.liveRanges);
+        }
+        writtenRanges.listRanges().forEach(refusedRanges::remove);
+        segment.pooledRanges.listRanges().forEach(refusedRanges::remove);
+        if (eviction != null && eviction.urgent) {
+            refusedRanges.listRanges().forEach(range -> addUndropped(segment, range, range.length(), true));
+        }
+        return writtenRanges.listRanges();
     }
 
     private void addUndropped(Segment segment, Range range, int bytes, boolean urgent) {

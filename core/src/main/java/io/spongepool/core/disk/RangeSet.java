@@ -60,6 +60,13 @@ final class RangeSet {
         }
     }
 
+    /** Adds the parts of {@code range} that are in {@code included}. */
+    void addIntersection(Range range, RangeSet included) {
+        RangeSet excluded = new RangeSet();
+        excluded.addDifference(range, included);
+        addDifference(range, excluded);
+    }
+
     void remove(Range range) {
         for (Map.Entry<Integer, Integer> entry = endsByOffset.lowerEntry(range.getEnd());
                 range.length() > 0 && entry != null && entry.getValue() > range.offset();

@@ -18,6 +18,8 @@ final class Segment {
     final RangeSet pooledRanges = new RangeSet();
     /** The pooled slots that are on disk, and that a scan by another job would push out of the page cache. */
     final RangeSet inactiveRanges = new RangeSet();
+    /** The ranges outside the write-back queue that may not be on disk, after a restart or a failure. */
+    final RangeSet untrackedRanges = new RangeSet();
 
     Volume volume;
     /** The end of the ranges that were assigned to writes. */
@@ -31,9 +33,7 @@ final class Segment {
 
     /** False while the file is presumed to be in a directory that could not be listed. */
     boolean located = true;
-    /** Pages outside the write-back queue may be dirty, after a restart or a timeout. */
-    boolean hasUntrackedPages;
-    /** The disk has refused some of its pages, which must therefore stay in the page cache. */
+    /** The disk has refused pages in {@link #untrackedRanges}, which must therefore stay in the page cache. */
     boolean writeBackFailed;
 
     Segment(Volume volume, long id) {

@@ -138,6 +138,7 @@ final class WriteBackQueue {
     void waitForSlot(Segment segment, Range range, boolean urgent, Consumer<Boolean> waiter) {
         DirtySegment dirty = dirtySegments.get(segment);
         DirtySlot slot = dirty == null ? null : dirty.slots.get(range.offset());
+        boolean untracked = segment.untrackedRanges.contains(range);
         if (dirty != null && slot != null) {
             slot.waiter = slot.waiter == null ? waiter : slot.waiter.andThen(waiter);
             if (dirty.queuedSlots.containsKey(range.offset())) {
@@ -145,13 +146,12 @@ final class WriteBackQueue {
                 dirty.urgent |= urgent;
                 volume.device.requestDispatch();
             }
-        } else if (segment.hasUntrackedPages && !segment.writeBackFailed && !volume.isStalled() && segment.located) {
+        } else if (untracked && !segment.writeBackFailed && !volume.isStalled() && segment.located) {
             addUnwrittenBytes(range.length());
             addSlot(segment, range);
             waitForSlot(segment, range, urgent, waiter);
         } else {
-            boolean written = !segment.hasUntrackedPages;
-            context.scheduler.schedule(0, () -> waiter.accept(written));
+            context.scheduler.schedule(0, () -> waiter.accept(!untracked));
         }
     }
 
@@ -168,8 +168,8 @@ final class WriteBackQueue {
     void abandonAllSlots() {
         Set<Long> addresses = new LinkedHashSet<>();
         for (DirtySegment dirty : List.copyOf(dirtySegments.values())) {
-            dirty.segment.hasUntrackedPages = true;
             for (DirtySlot slot : List.copyOf(dirty.slots.values())) {
+                dirty.segment.untrackedRanges.add(slot.range);
                 addresses.add(dirty.segment.getAddress(slot.range));
                 finishSlot(dirty, slot, false);
             }

@@ -42,6 +42,32 @@ class DiskFaultTest extends StoreTestBase {
         assertThat(store.countFailedDirectories()).isZero();
     }
 
+    @Test
+    void evictsWrittenSlotsAndKeepsRefusedSlotsOfOneSegment() {
+        startStore(disk);
+        List<Long> written = writeSlots(3, MIB, 1);
+        evictSlots(written.subList(0, 1), true);
+        measureMillisUntil(() -> store.getUnwrittenBytes() == 0);
+        List<Long> refused = writeSlots(2, MIB, 1);
+        assertThat(DiskAddress.decode(refused.get(0)).segmentId())
+                .isEqualTo(DiskAddress.decode(written.get(2)).segmentId());
+        disk.failures.put("writeBack", Failure.Kind.UNAVAILABLE);
+        evictSlots(refused, true);
+        clock.runForMillis(100);
+        disk.failures.clear();
+
+        evictSlots(written.subList(1, 3), true);
+        clock.runForMillis(10_000);
+
+        assertThat(written).noneMatch(store::isCached);
+        assertThat(disk.getCachedBytes()).isEqualTo(2 * MIB);
+        assertThat(store.getUndroppedBytes()).isEqualTo(2 * MIB);
+        refused.forEach(address -> store.free(address, MIB));
+        clock.runForMillis(3000);
+        assertThat(disk.getCachedBytes()).isZero();
+        assertThat(store.getUndroppedBytes()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"NO_SPACE", "UNAVAILABLE"})
     void acknowledgesOnlyWrittenSlotsAfterFailedWriteBack(Failure.Kind kind) {
