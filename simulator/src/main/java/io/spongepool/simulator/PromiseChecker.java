@@ -103,26 +103,6 @@ final class PromiseChecker {
         });
     }
 
-    /**
-     * Checks a lender at the deadline of its reclaim. P3 forbids dropping a chunk, so one that the disk has refused must
-     * stay while its owner has no space for the repair. The lender must then report those bytes.
-     */
-    void checkReclaim(SimulatedNode lender) {
-        long excessBytes = lender.getLentBytes() - lender.lendLimitBytes;
-        Violation.check(
-                excessBytes <= 0
-                        || (nodes.stream().anyMatch(PromiseChecker::lacksRepairSpace)
-                                && excessBytes <= lender.getRefusedBytes()
-                                && lender.getStatus().get(Metric.LENT_RESIDENT_BYTES) >= lender.getLentBytes()),
-                "P3: lent memory remains 120 s after a reclaim on {0}",
-                lender.info);
-    }
-
-    private static boolean lacksRepairSpace(SimulatedNode owner) {
-        return owner.disk.getAvailableBytes() < owner.settings.getChunkBytes()
-                && owner.getStatus().get(Metric.DEGRADED_STRIPES) > 0;
-    }
-
     /** Checks in 60 s that the bytes of {@code source} are gone from every node that has been reachable since. */
     void expectCleanup(SimulatedNode owner, long source) {
         long startNanos = owner.queue.getNanos();

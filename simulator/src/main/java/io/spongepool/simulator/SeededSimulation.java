@@ -141,10 +141,16 @@ public final class SeededSimulation {
         lenders.forEach(node -> setLendLimit(node, queue.drawBoolean(0.7) ? 0 : node.getLentBytes() / 2));
         queue.runFor(queue.drawLogUniform(100_000, Durations.SECOND));
         runFault.run();
-        queue.runUntil(
+        boolean reclaimed = queue.runUntil(
                 () -> lenders.stream().allMatch(node -> node.getLentBytes() <= node.lendLimitBytes),
                 startNanos + RECLAIM_DEADLINE_NANOS - queue.getNanos());
-        lenders.forEach(checker::checkReclaim);
+        Violation.check(
+                reclaimed,
+                "P3: lent memory remains 120 s after a reclaim on {0}",
+                lenders.stream()
+                        .filter(node -> node.getLentBytes() > node.lendLimitBytes)
+                        .map(node -> node.info)
+                        .toList());
         lenders.forEach(node -> setLendLimit(node, node.hardware.poolBytes()));
         queue.runFor(1);
     }

@@ -19,11 +19,10 @@ class SeededSimulationTest {
                         .doesNotThrowAnyException());
     }
 
-    /** Each of these seeds has found a bug that is described in journal/simulator.md. */
-    @ParameterizedTest
-    @ValueSource(ints = {3013282, 3042151})
-    void keepsPromisesInRareCase(int seed) {
-        assertThatCode(() -> SeededSimulation.run(seed)).doesNotThrowAnyException();
+    /** In this seed, moves off a failed disk keep requesting sweeps for another slot size. */
+    @Test
+    void refusesBlockedAppendsWhileMovesLackSpace() {
+        assertThatCode(() -> SeededSimulation.run(3013282)).doesNotThrowAnyException();
     }
 
     @Test

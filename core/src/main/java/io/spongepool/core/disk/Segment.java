@@ -1,7 +1,11 @@
 package io.spongepool.core.disk;
 
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.port.SegmentFiles.Range;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * An append-only file of slots. A range is written once and never reused: freed ranges become holes, and the file is
@@ -20,6 +24,9 @@ final class Segment {
     final RangeSet inactiveRanges = new RangeSet();
     /** The ranges outside the write-back queue that may not be on disk, after a restart or a failure. */
     final RangeSet untrackedRanges = new RangeSet();
+
+    /** The first block of each restored slot. */
+    private final BitSet restoredBlocks = new BitSet(0);
 
     Volume volume;
     /** The end of the ranges that were assigned to writes. */
@@ -43,6 +50,27 @@ final class Segment {
 
     long getAddress(Range slot) {
         return new DiskAddress(id, slot.offset(), slot.length()).encode();
+    }
+
+    void restoreSlot(Range slot) {
+        freedRanges.remove(slot);
+        liveRanges.add(slot);
+        restoredBlocks.set(slot.offset() / DiskStore.BLOCK_BYTES);
+    }
+
+    /** Returns the addresses of the restored slots that are not known to be on disk. No slot is added after a restore. */
+    Set<Long> listUnconfirmedRestoredSlots() {
+        Set<Long> addresses = new LinkedHashSet<>();
+        restoredBlocks.stream().forEach(block -> {
+            int offset = block * DiskStore.BLOCK_BYTES;
+            int nextBlock = restoredBlocks.nextSetBit(block + 1);
+            int maxEnd = nextBlock < 0 ? appendOffset : nextBlock * DiskStore.BLOCK_BYTES;
+            Range slot = new Range(offset, Math.min(maxEnd, liveRanges.findNextGap(offset)) - offset);
+            if (slot.length() > 0 && untrackedRanges.contains(slot)) {
+                addresses.add(getAddress(slot));
+            }
+        });
+        return addresses;
     }
 
     void addOccupiedBytes(int delta) {

@@ -286,8 +286,7 @@ public final class SegmentStore implements DiskStore {
         if (segment == null || !segment.freedRanges.contains(slot.toRange())) {
             return false;
         }
-        segment.freedRanges.remove(slot.toRange());
-        segment.liveRanges.add(slot.toRange());
+        segment.restoreSlot(slot.toRange());
         segment.volume.slotBytes += slot.length();
         if (!segment.located) {
             unlocatedAddresses.add(address);

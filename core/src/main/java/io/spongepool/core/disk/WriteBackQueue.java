@@ -237,6 +237,7 @@ final class WriteBackQueue {
     private void onWriteBackFailure(Segment segment, Failure failure) {
         if (failure.kind() != Failure.Kind.TIMEOUT && !segment.liveRanges.isEmpty()) {
             segment.writeBackFailed = true;
+            context.reportUnreliableSlots(segment.listUnconfirmedRestoredSlots());
             volume.recordWriteBackFailure(failure);
         }
     }
@@ -249,6 +250,9 @@ final class WriteBackQueue {
         addUnwrittenBytes(-slot.range.length());
         if (dirty.slots.isEmpty()) {
             dirtySegments.remove(dirty.segment);
+        }
+        if (written) {
+            dirty.segment.untrackedRanges.remove(slot.range);
         }
         if (written && dirty.segment.pooledRanges.contains(slot.range)) {
             dirty.segment.inactiveRanges.add(slot.range);

@@ -43,6 +43,25 @@ class DiskFaultTest extends StoreTestBase {
     }
 
     @Test
+    void reportsAllUnconfirmedRestoredSlotsAfterFailedWriteBack() {
+        startStore(disk);
+        List<Long> addresses = writeSlots(8, MIB, 1);
+        createStore(disk);
+        addresses.subList(0, 7).forEach(address -> store.restore(address, MIB));
+        store.finishRestore();
+        store.free(addresses.get(4), MIB);
+        evictSlots(addresses.subList(0, 2), true);
+        measureMillisUntil(() -> evictionCount == 2);
+
+        disk.failures.put("writeBack", Failure.Kind.UNAVAILABLE);
+        evictSlots(addresses.subList(2, 3), true);
+        clock.runForMillis(200);
+
+        assertThat(unreliableAddresses)
+                .containsExactlyInAnyOrder(addresses.get(2), addresses.get(3), addresses.get(5), addresses.get(6));
+    }
+
+    @Test
     void evictsWrittenSlotsAndKeepsRefusedSlotsOfOneSegment() {
         startStore(disk);
         List<Long> written = writeSlots(3, MIB, 1);

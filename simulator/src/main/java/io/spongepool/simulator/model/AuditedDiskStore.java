@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Passes one process's calls to the production store, checks them, and counts the lent bytes that they imply. */
 final class AuditedDiskStore implements DiskStore {
@@ -21,9 +20,6 @@ final class AuditedDiskStore implements DiskStore {
 
     /** The slots of other nodes' chunks in the memory tier, until they are freed or reported as evicted. */
     private final Set<Long> lentAddresses = new HashSet<>();
-
-    /** The slots that the store has reported as not written. */
-    private final Set<Long> unreliableAddresses = new HashSet<>();
 
     private long lentBytes;
 
@@ -38,16 +34,7 @@ final class AuditedDiskStore implements DiskStore {
 
     /** Returns the lent bytes whose urgent eviction is in progress. */
     long getReclaimingBytes() {
-        return sumLentBytes(urgentAddresses.stream());
-    }
-
-    /** Returns the lent bytes that the disk has refused, and that the store has reported for repair. */
-    long getRefusedBytes() {
-        return sumLentBytes(unreliableAddresses.stream().filter(node.disk::hasWriteBackFailed));
-    }
-
-    private long sumLentBytes(Stream<Long> addresses) {
-        return addresses
+        return urgentAddresses.stream()
                 .filter(node.disk::isLent)
                 .mapToLong(address -> DiskAddress.decode(address).length())
                 .sum();
@@ -142,7 +129,6 @@ final class AuditedDiskStore implements DiskStore {
         setLent(address, false);
         evictedAddresses.remove(address);
         urgentAddresses.remove(address);
-        unreliableAddresses.remove(address);
         store.free(address, capacity);
     }
 
@@ -154,18 +140,7 @@ final class AuditedDiskStore implements DiskStore {
 
     @Override
     public void setListener(Listener listener) {
-        store.setListener(new Listener() {
-            @Override
-            public void onWriteBack(long bytes) {
-                listener.onWriteBack(bytes);
-            }
-
-            @Override
-            public void onWriteBackFailure(Set<Long> addresses) {
-                unreliableAddresses.addAll(addresses);
-                listener.onWriteBackFailure(addresses);
-            }
-        });
+        store.setListener(listener);
     }
 
     @Override

@@ -11,13 +11,11 @@ import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.port.SegmentFiles;
 import io.spongepool.simulator.model.SimulatedFile.Slot;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -39,7 +37,6 @@ public final class SimulatedDisk implements SegmentFiles {
     private final SimulatedNode node;
     private final Map<Long, SimulatedFile> files = new LinkedHashMap<>();
     private final Queue<Runnable> blockedCalls = new ArrayDeque<>();
-    private final Set<Long> refusedSegmentIds = new HashSet<>();
     private boolean hanging;
     private long usedBytes;
     private long lastFreeNanos = Durations.NEVER;
@@ -105,11 +102,6 @@ public final class SimulatedDisk implements SegmentFiles {
         SimulatedFile file = files.get(location.segmentId());
         Slot slot = file == null ? null : file.slots.get(location.offset());
         return slot != null && slot.lent;
-    }
-
-    /** Returns whether a write-back of the slot's file has ever returned an error. */
-    boolean hasWriteBackFailed(long address) {
-        return refusedSegmentIds.contains(DiskAddress.decode(address).segmentId());
     }
 
     /** After a failed write-back, the kernel may drop the only copy of the bytes. */
@@ -226,11 +218,7 @@ public final class SimulatedDisk implements SegmentFiles {
     }
 
     @Override
-    public void writeBack(long segmentId, Range range, Callback<Boolean> completion) {
-        Callback<Boolean> callback = Callback.of(completion::onSuccess, failure -> {
-            refusedSegmentIds.add(segmentId);
-            completion.onFailure(failure);
-        });
+    public void writeBack(long segmentId, Range range, Callback<Boolean> callback) {
         SimulatedProcess process = node.process;
         runFileCall(segmentId, callback, (file, reply) -> {
             long nowNanos = node.queue.getNanos();

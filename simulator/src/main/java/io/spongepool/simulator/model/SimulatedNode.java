@@ -175,11 +175,6 @@ public final class SimulatedNode implements EventLog {
         return diskStore == null ? 0 : diskStore.getReclaimingBytes();
     }
 
-    /** Returns the lent bytes whose only copy is in the page cache, because the disk has refused them. */
-    public long getRefusedBytes() {
-        return diskStore == null ? 0 : diskStore.getRefusedBytes();
-    }
-
     /** Returns the memory that the node really lends. */
     public long getLentBytes() {
         return getLentCacheBytes() + cleanCopies.getUsedBytes();
