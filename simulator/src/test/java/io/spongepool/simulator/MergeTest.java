@@ -16,6 +16,7 @@ import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.SimulatedNode.Hardware;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,19 @@ class MergeTest {
         assertThat(getAmplification()).isLessThan(1.05);
     }
 
+    /** Sizes are an eighth and seeks eight times as long, so a read waits for longer than the idle timeouts. */
+    @ParameterizedTest
+    @CsvSource({"600, 3600", "1200, 6500"})
+    void seeksRarelyInWideMergeFromSlowDisk(int runCount, long maxSeekCount) {
+        long seekNanos = 64 * MILLISECOND;
+        startCluster(List.of(
+                new Hardware(24 * MIB, 8 * MIB, 54 * MIB, 1L << 36, DISK_RATE, seekNanos),
+                new Hardware(0, 0, DISK_RATE)));
+        long nanos = createMerge(runCount, 125 * MIB).start(BLOCK_BYTES, 0).awaitEnd();
+        assertThat(nanos / seekNanos).isLessThan(maxSeekCount);
+        assertThat(getAmplification()).isLessThan(1.05);
+    }
+
     @Test
     void sharesTheBufferAmongConcurrentMerges() {
         startCluster(1, 1024L * MIB);
@@ -216,6 +230,12 @@ class MergeTest {
 
     /** Starts owners without storage, and holders. */
     private void startCluster(int ownerCount, int holderCount, long holderPoolBytes) {
+        List<Hardware> hardware = new ArrayList<>(Collections.nCopies(ownerCount, new Hardware(0, 0, DISK_RATE)));
+        hardware.addAll(Collections.nCopies(holderCount, new Hardware(holderPoolBytes, 1L << 36, DISK_RATE)));
+        startCluster(hardware);
+    }
+
+    private void startCluster(List<Hardware> hardware) {
         SimulatedNetwork network = new SimulatedNetwork(queue);
         var settings = new NodeParameters(
                 List.of("n1"),
@@ -227,15 +247,9 @@ class MergeTest {
                 Duration.ofSeconds(1),
                 Long.MAX_VALUE,
                 LINK_RATE);
-        for (int index = 0; index < ownerCount + holderCount; index++) {
+        for (int index = 0; index < hardware.size(); index++) {
             nodes.add(new SimulatedNode(
-                    queue,
-                    network,
-                    new NodeInfo("n" + index, "m" + index, "r0"),
-                    settings,
-                    index < ownerCount
-                            ? new Hardware(0, 0, DISK_RATE)
-                            : new Hardware(holderPoolBytes, 1L << 36, DISK_RATE)));
+                    queue, network, new NodeInfo("n" + index, "m" + index, "r0"), settings, hardware.get(index)));
         }
         nodes.forEach(SimulatedNode::start);
         queue.runFor(5 * SECOND);

@@ -32,6 +32,8 @@ final class ReadAhead {
     private static final int MAX_OVERCOMMIT_FACTOR = 2;
 
     private static final long IDLE_NANOS = 30 * Durations.SECOND;
+    /** A merge returns to a window only after the seeks for all the others. */
+    private static final long IDLE_NANOS_PER_WINDOW = 50 * Durations.MILLISECOND;
     /** Requests arrive slightly out of order, so a window outlives the read of its last byte. */
     private static final long FINISHED_IDLE_NANOS = Durations.SECOND;
 
@@ -130,9 +132,12 @@ final class ReadAhead {
         for (int offset = range.offset() & -DiskStore.BLOCK_BYTES; offset < end; offset = window.range.getEnd()) {
             Map.Entry<Integer, Window> previous = windows.floorEntry(offset);
             int previousEnd = previous == null ? -1 : previous.getValue().range.getEnd();
+            boolean sequential = offset == slot.offset()
+                    || offset == previousEnd
+                    || segment.continuationBlocks.get(offset / DiskStore.BLOCK_BYTES);
             window = previous != null && previousEnd > offset
                     ? previous.getValue()
-                    : addWindow(segment, windows, offset, end, offset == slot.offset() || offset == previousEnd);
+                    : addWindow(segment, windows, offset, end, sequential);
             consumeRange(window, Math.max(offset, range.offset()), Math.min(window.range.getEnd(), end));
         }
         if (window != null) {
@@ -195,13 +200,14 @@ final class ReadAhead {
     /** Forgets idle windows, and releases the pages that nobody has read. */
     void onTick() {
         long nowNanos = scheduler.getNanos();
+        long idleNanos = IDLE_NANOS + unfinishedCount * IDLE_NANOS_PER_WINDOW;
         windowsBySegment.values().removeIf(windows -> {
             windows.values().removeIf(window -> {
                 // A read that spans two windows waits for the second.
                 Window next = windows.get(window.range.getEnd());
                 boolean expired = window.loadedEnd == window.range.getEnd()
                         && (next == null || next.loadedEnd > next.range.offset())
-                        && nowNanos - window.lastUseNanos > (window.finished ? FINISHED_IDLE_NANOS : IDLE_NANOS);
+                        && nowNanos - window.lastUseNanos > (window.finished ? FINISHED_IDLE_NANOS : idleNanos);
                 if (expired) {
                     finishWindow(window);
                     finishSlot(window.segment, window.range);
@@ -241,7 +247,9 @@ final class ReadAhead {
         long shareBytes = unreadBytes > MAX_OVERCOMMIT_FACTOR * totalBytes
                 ? 0
                 : totalBytes / Math.max(MIN_SHARE_COUNT, unfinishedCount);
-        int length = (int) Math.max(MIN_WINDOW_BYTES, Math.min(shareBytes, device.getTurnBytes()));
+        // Thousands of windows of MIN_WINDOW_BYTES would evict each other from the page cache before they are read.
+        long minBytes = Math.min(MIN_WINDOW_BYTES, totalBytes / (unfinishedCount + 1));
+        int length = (int) Math.max(minBytes, Math.min(shareBytes, device.getTurnBytes()));
         int end = sequential
                 ? Math.max(
                         minEnd, Math.min(offset + (length & -DiskStore.BLOCK_BYTES), findEvictedEnd(segment, offset)))
@@ -254,6 +262,10 @@ final class ReadAhead {
         unfinishedCount++;
         dropper.keepRange(segment, window.range);
         queuesByDevice.computeIfAbsent(device, unused -> new ArrayDeque<>()).add(window);
+        if (sequential) {
+            // The window's last read may end inside its last block.
+            segment.continuationBlocks.set(end / DiskStore.BLOCK_BYTES - 1, end / DiskStore.BLOCK_BYTES + 1);
+        }
         if (sequential && spareBytes > 0) {
             earlyOffsetsBySegment.merge(segment, end, Math::min);
         }

@@ -25,11 +25,17 @@ final class CursorTable {
         long readBytes;
         long readBytesAtLastOpen;
         long lastReadNanos;
+        int pendingReadCount;
 
         /** Whether a file was read to its end since the last one was opened, which a merge does not do. */
         boolean fileFinished;
 
         boolean merging;
+
+        /** A read can wait for a long time behind the seeks of its own prefetch. */
+        boolean isIdle(long nowNanos) {
+            return pendingReadCount == 0 && nowNanos - lastReadNanos > IDLE_NANOS;
+        }
     }
 
     /** The sequential access to one file, or the prefetched start of a file that has not been read yet. */
@@ -114,10 +120,16 @@ final class CursorTable {
         cursor.sequentialBytes += length;
         totalBytes += length;
         session.readBytes += length;
-        session.lastReadNanos = nowNanos;
+        session.pendingReadCount++;
         session.fileFinished |= cursor.nextOffset == file.getLength();
         markUsed(cursor, nowNanos);
         return cursor;
+    }
+
+    /** Call once for each {@link #advanceCursor}, when that read has succeeded or failed. */
+    void recordCompletion(Cursor cursor, long nowNanos) {
+        cursor.session.pendingReadCount--;
+        cursor.session.lastReadNanos = nowNanos;
     }
 
     /** Records that the first {@code prefetchedBytes} of {@code file}, which has no cursor, are cached. */
@@ -143,8 +155,7 @@ final class CursorTable {
 
     void removeIdleSessions(long nowNanos) {
         sessions.values()
-                .removeIf(session -> session.openCount + session.unopenedCount == 0
-                        && nowNanos - session.lastReadNanos > IDLE_NANOS);
+                .removeIf(session -> session.openCount + session.unopenedCount == 0 && session.isIdle(nowNanos));
     }
 
     Collection<Cursor> getCursors() {
@@ -158,7 +169,7 @@ final class CursorTable {
     /** A slow, wide merge reads each file rarely, so a file's own idle time is not enough. */
     boolean isExpired(Cursor cursor, long nowNanos) {
         return nowNanos - cursor.lastUseNanos > IDLE_NANOS
-                && (nowNanos - cursor.session.lastReadNanos > IDLE_NANOS
+                && (cursor.session.isIdle(nowNanos)
                         || cursor.session.readBytes - cursor.sessionBytesAtLastUse
                                 > EXPIRY_CAPACITY_COUNT * capacityBytes);
     }

@@ -39,10 +39,12 @@ public final class FileReader {
                 parts.size(),
                 Callback.of(
                         payloads -> {
+                            recordCompletion(cursor);
                             context.metrics.add(Metric.READ_BYTES_TOTAL, length);
                             callback.onSuccess(payloads);
                         },
                         failure -> {
+                            recordCompletion(cursor);
                             reportFailure(file, failure);
                             callback.onFailure(failure);
                         }));
@@ -101,6 +103,12 @@ public final class FileReader {
         }
         cache.loadUncached(part, loaded -> decoder.readRange(part, loaded), callback);
         return false;
+    }
+
+    private void recordCompletion(@Nullable Cursor cursor) {
+        if (cursor != null) {
+            prefetcher.recordCompletion(cursor);
+        }
     }
 
     private void reportFailure(OwnedFile file, Failure failure) {

@@ -81,6 +81,11 @@ final class Prefetcher {
         scheduleFetches(pending);
     }
 
+    /** Call when the read of {@link #startRead} has succeeded or failed. */
+    void recordCompletion(Cursor cursor) {
+        cursors.recordCompletion(cursor, context.getRunningNanos());
+    }
+
     private void prefetchAfterRead(Cursor cursor, long offset) {
         long shareBytes = cursors.getShareBytes(cursor);
         prefetchAfterCursor(cursor, shareBytes);
