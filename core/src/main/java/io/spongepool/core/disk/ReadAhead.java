@@ -132,12 +132,9 @@ final class ReadAhead {
         for (int offset = range.offset() & -DiskStore.BLOCK_BYTES; offset < end; offset = window.range.getEnd()) {
             Map.Entry<Integer, Window> previous = windows.floorEntry(offset);
             int previousEnd = previous == null ? -1 : previous.getValue().range.getEnd();
-            boolean sequential = offset == slot.offset()
-                    || offset == previousEnd
-                    || segment.continuationBlocks.get(offset / DiskStore.BLOCK_BYTES);
             window = previous != null && previousEnd > offset
                     ? previous.getValue()
-                    : addWindow(segment, windows, offset, end, sequential);
+                    : addWindow(segment, windows, offset, end, offset == slot.offset() || offset == previousEnd);
             consumeRange(window, Math.max(offset, range.offset()), Math.min(window.range.getEnd(), end));
         }
         if (window != null) {
@@ -244,13 +241,13 @@ final class ReadAhead {
             Segment segment, NavigableMap<Integer, Window> windows, int offset, int minEnd, boolean sequential) {
         DeviceScheduler device = segment.volume.device;
         long totalBytes = budgetBytes + Math.max(0, spareBytes - retainedBytes);
-        long shareBytes = unreadBytes > MAX_OVERCOMMIT_FACTOR * totalBytes
+        long shareBytes = !sequential || unreadBytes > MAX_OVERCOMMIT_FACTOR * totalBytes
                 ? 0
                 : totalBytes / Math.max(MIN_SHARE_COUNT, unfinishedCount);
         // Thousands of windows of MIN_WINDOW_BYTES would evict each other from the page cache before they are read.
         long minBytes = Math.min(MIN_WINDOW_BYTES, totalBytes / (unfinishedCount + 1));
         int length = (int) Math.max(minBytes, Math.min(shareBytes, device.getTurnBytes()));
-        int end = sequential
+        int end = sequential || continuesExpiredWindow(segment, offset, minEnd)
                 ? Math.max(
                         minEnd, Math.min(offset + (length & -DiskStore.BLOCK_BYTES), findEvictedEnd(segment, offset)))
                 : minEnd;
@@ -262,15 +259,19 @@ final class ReadAhead {
         unfinishedCount++;
         dropper.keepRange(segment, window.range);
         queuesByDevice.computeIfAbsent(device, unused -> new ArrayDeque<>()).add(window);
-        if (sequential) {
-            // The window's last read may end inside its last block.
-            segment.continuationBlocks.set(end / DiskStore.BLOCK_BYTES - 1, end / DiskStore.BLOCK_BYTES + 1);
-        }
+        segment.windowEndBlocks.set(end / DiskStore.BLOCK_BYTES);
         if (sequential && spareBytes > 0) {
             earlyOffsetsBySegment.merge(segment, end, Math::min);
         }
         device.requestDispatch();
         return window;
+    }
+
+    /** The window's last read may have ended inside its last block, where the next one then starts. */
+    private static boolean continuesExpiredWindow(Segment segment, int offset, int end) {
+        int block = offset / DiskStore.BLOCK_BYTES;
+        return segment.windowEndBlocks.get(block)
+                || (end - offset > DiskStore.BLOCK_BYTES && segment.windowEndBlocks.get(block + 1));
     }
 
     /** Returns the first offset from {@code startOffset} on that is only on disk, or {@code Integer.MAX_VALUE}. */

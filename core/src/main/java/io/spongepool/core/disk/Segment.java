@@ -25,8 +25,8 @@ final class Segment {
     /** The ranges outside the write-back queue that may not be on disk, after a restart or a failure. */
     final RangeSet untrackedRanges = new RangeSet();
 
-    /** The blocks in which a read continues a sequential read-ahead window, which may have expired by then. */
-    final BitSet continuationBlocks = new BitSet(0);
+    /** The block after each read-ahead window. A wide merge continues there long after the window has expired. */
+    final BitSet windowEndBlocks = new BitSet(0);
 
     /** The first block of each restored slot. */
     private final BitSet restoredBlocks = new BitSet(0);
