@@ -80,7 +80,16 @@ On one 8-core VM, three runs of the same commit gave 16.1, 15.7 and 17.8 s for `
 | `fault-peak`, `repair`: until no stripe is degraded | | 44.1, 44.9, 46.1 |
 
 `fast-disk` at full size is still slower than cb174c9, although it gained 1.1x with 15 workers. It sent one byte for each spilled one, so
-most owners got no grant of disk space. They probably measured their disks as slower than the link, as in one of the smaller runs.
+most owners got no grant of disk space. Six owners reported 36 to 64 of their disks' 202 MiB/s, and the link has 119. A node probes its disk
+once at its start, while 50 JVMs and the emulated disks compete for the cores, and keeps that rate for 600 s. With the rate configured, at 4967fce:
+
+| `disk.write-rate` | Local files, s | Spongepool, s | Bytes sent for each spilled one |
+|---|---|---|---|
+| `auto` | 5.2, 5.4 | 6.5, 8.8 | 0.98, 1.43 |
+| `200MiB/s` | 5.9, 5.3 | 4.8, 4.8 | 0.18, 0.18 |
+
+The published figure stays that of the default. A second probe soon after the start was not built: it would stop the writes of early tasks
+for most of a second, and the testbed's warm-up loads the cores too.
 
 `reclaim-small`, variant `all-busy`, took 37.3 s at 96cab34, with a longest call of 45 s. Exclusive write-backs for all urgent extents were
 tried against the spread of that time, and not kept: 26.5 and 47.8 s, with calls of 28 and 55 s.

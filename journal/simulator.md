@@ -144,3 +144,25 @@ evictions. Requiring a completed eviction instead was tried, and fails in the sa
 Beside a reader, the simulated disk wrote 1 MiB for each of the reader's requests. That was calibrated at 15 MiB/s, where
 1 MiB takes about the 75 ms at which the kernel's write-back throttling aims. At 150 MiB/s it left buffered writes 23% of the
 disk, while the estimate for local files kept its share of 48%. Both now follow from the 75 ms; [task-order.md](task-order.md#busy-disks-at-true-size) has the figures.
+
+## Two failures in 100,000 seeds
+
+Seeds 3000000 to 3099999 ran at 4967fce.
+
+**3013282: appends hung in a full cluster.** Chunks that had to leave a failed disk requested a capacity sweep for 40 KiB whenever one could start.
+The appends needed 36 KiB, and only a sweep for at most their size may refuse them. Their size now overrides other requests.
+
+**3042151: 516 KiB stayed lent 120 s after a reclaim.** The disk had refused those pages, and their owner had no space to repair them. P3 requires both that
+the memory returns and that no chunk is dropped, and here the node can do only one. It keeps the pages. The analysis and an independent review found four bugs nearby:
+
+- One failed write-back kept the whole segment cached, also slots that had been written long before.
+- After a restart, such a failure reported only the queued slots for repair, although no other slot of the segment was confirmed.
+- `lent_resident_bytes` omitted refused pages.
+- It also omitted the pages that an expedited eviction had failed to drop.
+
+212fe11 exempted refused pages from the check if any owner lacked space. The review rejected that: with repair disabled it missed one of eight
+violations, and the seed no longer reached it. **The strict check is back, and the case remains**: the seed passes only because its events changed, and another can fail.
+The promise in the manual now states the exception. Rewriting verified pages in place after the disk recovers would narrow it. That was not built: a
+successful test write does not prove a recovery, and a dead disk would remain. The log still says "Reclaim finished" while such pages stay.
+
+The same 100,000 seeds passed after these fixes.

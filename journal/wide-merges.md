@@ -102,7 +102,7 @@ collector, the misses, which were not counted in that order, and the core execut
 
 Without lenders, 5,000 runs were timed once on a disk eight times as fast (1 ms, 1,200 MiB/s). Local files took 51.3 s with 40,300
 seeks, and Spongepool 43.3 s with 39,300. At the real rate that would be about 350 s for both, which does not explain the earlier
-run of over 850 s. That size was not run again.
+run of over 850 s. [Its cause](#idle-timeouts-in-a-merge-from-disk) was found later.
 
 ## Read-ahead outside the task's memory
 
@@ -154,3 +154,27 @@ while the VM was slow. It was not kept, since its cost at the peak was not measu
 | Peak resident MiB | 448, 481, 483 | 407, 408, 460 |
 | 100 runs, s | 2.3, 1.8, 1.8 | 2.7, 2.0, 1.9 |
 | 10,000 runs, s | 9.4, 8.1, 8.0 | 14.5, 8.6, 7.5 |
+
+## Idle timeouts in a merge from disk
+
+Without lenders, 5,000 runs took 364 s on local files. 4967fce was stopped after 1,570 s. In one interval of 20 s its disk read 168 MB, the node
+fetched 26 MB and the task got 10 MB, so a seek delivered 4 KiB. The read buffer was nearly empty.
+
+One round of prefetch is 4,000 seeks, or over 30 s. The task waits behind it and sends no request, so after 10 s the node took it for
+idle and discarded what it had fetched. The disk's read-ahead windows expired after 30 s in the same way. The run on a faster disk had hidden both,
+because timeouts do not scale with the disk. Steps are cumulative, on 8-core VMs, with one run for each figure:
+
+| Step | 5,000 runs, s |
+|---|---|
+| A session with a pending read is not idle | 448 |
+| A window's timeout grows by 50 ms for each other window | 357 |
+| A fixed minimum window of 32 KiB instead of 128. Not kept: 20% more seeks in a narrower simulated merge | 319 |
+| A read at the end of an expired window gets a new one, and the minimum is 0.7, 1, 1.5 or 2 times an equal share of the budget | 256; 295; 278; 304 |
+| **The same with one share, and such a window has at most 128 KiB**, since a random read can hit that offset too | 322, 280, 350 |
+
+The last row's spread is as large as the differences between the factors, so they chose nothing. The simulator (`MergeTest`, 1,200 runs at an eighth of the size)
+gave 13,158 seeks before, and 5,648, 6,626 and 7,887 with 1, 1.5 and 2 shares. Continuing only windows that were sequential themselves gave 7,009.
+Continuing with the old minimum failed a read there: a load waited 30 s behind page faults, whose number the simulator does not limit.
+
+The gain over local files is only 1.1x at 5,000 runs, against 2.3x at 1,000. The read buffer and the page cache together could hold about 65 KB
+for each run, which would be 13,000 seeks, and the merge needs about 35,000. A call still waits up to 32 s, because an awaited read does not overtake prefetches.
