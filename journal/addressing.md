@@ -38,3 +38,10 @@ within the noise. It is removed; a1537e9 added it.
   an answer in 5 s, the second takes over. Otherwise it gets an address conflict and advertises its IP address instead,
   which is also its automatic `machine.id`. It keeps that address for as long as `memory.directory` exists. A node of
   version 1 cannot change its address, so its counterpart does.
+
+## A late failure of a seed's dial
+
+Once, an owner had 45 degraded stripes just after `status --wait-healthy` had returned for a seed with a new IP address. Its data stayed readable.
+Sixteen more runs passed, but in eleven the owner's log named the seed as unreachable a second time. The dial for tracker requests has its own entry
+in `Router`. It outlasted the seed's inbound connection, and its failure was reported as a disconnect of that address. A failure now
+counts only for the route that sends would use. None of the next sixteen runs had the second warning.

@@ -186,7 +186,9 @@ final class Router {
         boolean loggable;
         synchronized (this) {
             address = route.key == null ? null : route.key.address();
-            current = routesByDestination.remove(route.key, route);
+            // A slow dial of a seed can fail after that node has connected from its side.
+            current = route.key != null && route.equals(findRoute(route.key));
+            routesByDestination.remove(route.key, route);
             if (current) {
                 reconnectNanosByAddress.put(address, System.nanoTime() + RECONNECT_DELAY_NANOS);
             }

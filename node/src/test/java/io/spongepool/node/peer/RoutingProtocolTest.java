@@ -67,6 +67,27 @@ class RoutingProtocolTest {
     }
 
     @Test
+    void reportsNoDisconnectForFailedDialOfConnectedSeed() throws Exception {
+        // It listens on another port, so that every attempt of the dial fails.
+        TestPeer movedSeed =
+                startPeer("127.0.0.4:" + port, TestPeer.createSettings(0, 0).bindAddress());
+        TestPeer owner = startPeer("127.0.0.3", "127.0.0.3");
+        try (ServerSocket oldAddress = new ServerSocket()) {
+            oldAddress.bind(new InetSocketAddress("127.0.0.4", port));
+            owner.network.send(movedSeed.node.address(), TRACKER_REQUEST);
+            try (Socket dial = oldAddress.accept()) {
+                waitForDelivery(movedSeed, owner);
+                dial.setSoLinger(true, 0);
+            }
+        }
+
+        waitUntil(() -> owner.getMetric(Metric.PEER_FAILED_CONNECTIONS_TOTAL) > 0);
+
+        assertThat(owner.disconnects.poll(500, TimeUnit.MILLISECONDS)).isNull();
+        waitForDelivery(owner, movedSeed);
+    }
+
+    @Test
     void reachesNodeWhoseNameDoesNotResolve() throws Exception {
         TestPeer holder = connectToSeed(startPeer(UNRESOLVABLE_HOST, "127.0.0.2"));
         TestPeer owner = connectToSeed(startPeer("127.0.0.3", "127.0.0.3"));
