@@ -157,6 +157,7 @@ the memory returns and that no chunk is dropped, and here the node can do only o
 
 - One failed write-back kept the whole segment cached, also slots that had been written long before.
 - After a restart, such a failure reported only the queued slots for repair, although no other slot of the segment was confirmed.
+  An error that followed the call's timeout was ignored. A failed test write still reports no restored slot; the scrub finds damaged ones.
 - `lent_resident_bytes` omitted refused pages.
 - It also omitted the pages that an expedited eviction had failed to drop.
 

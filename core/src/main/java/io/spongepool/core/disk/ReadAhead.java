@@ -34,6 +34,8 @@ final class ReadAhead {
     private static final long IDLE_NANOS = 30 * Durations.SECOND;
     /** A merge returns to a window only after the seeks for all the others. */
     private static final long IDLE_NANOS_PER_WINDOW = 50 * Durations.MILLISECOND;
+    /** Windows may occupy spare pool memory, which a reclaim must return within 120 s. */
+    private static final long MAX_IDLE_NANOS = 90 * Durations.SECOND;
     /** Requests arrive slightly out of order, so a window outlives the read of its last byte. */
     private static final long FINISHED_IDLE_NANOS = Durations.SECOND;
 
@@ -73,6 +75,10 @@ final class ReadAhead {
             submittedEnd = piece.getEnd();
             // The waiting reads report an error in their own ranges.
             Runnable finishPiece = () -> {
+                if (kind == Kind.EARLY_READ && !retainedRangesBySegment.containsKey(segment)) {
+                    // The spare memory was withdrawn during the load.
+                    dropper.releaseRange(segment, piece);
+                }
                 loadedRanges.add(piece);
                 loadedEnd = loadedRanges.findNextGap(range.offset());
                 lastUseNanos = scheduler.getNanos();
@@ -197,7 +203,7 @@ final class ReadAhead {
     /** Forgets idle windows, and releases the pages that nobody has read. */
     void onTick() {
         long nowNanos = scheduler.getNanos();
-        long idleNanos = IDLE_NANOS + unfinishedCount * IDLE_NANOS_PER_WINDOW;
+        long idleNanos = Math.min(MAX_IDLE_NANOS, IDLE_NANOS + unfinishedCount * IDLE_NANOS_PER_WINDOW);
         windowsBySegment.values().removeIf(windows -> {
             windows.values().removeIf(window -> {
                 // A read that spans two windows waits for the second.

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Its write-back then returns at once, so the count of unwritten bytes is an upper bound that corrects itself.
  */
 final class WriteBackQueue {
+    private static final Failure LATE_FAILURE =
+            new Failure(Failure.Kind.UNAVAILABLE, "A write-back failed after its timeout");
+
     private static final class DirtySlot {
         final Range range;
         final long sinceNanos;
@@ -229,13 +232,25 @@ final class WriteBackQueue {
                             callCount--;
                             onWriteBackFailure(dirty.segment, failure);
                             onComplete.accept(bytes);
-                        }));
+                        }),
+                lateResult -> {
+                    if (lateResult.isEmpty()) {
+                        markSegmentFailed(dirty.segment, LATE_FAILURE);
+                    }
+                });
         return bytes;
     }
 
-    /** A timeout has failed the directory already. The kernel reports an error once for the whole file. */
+    /** A timeout has failed the directory already, and its call may still succeed. */
     private void onWriteBackFailure(Segment segment, Failure failure) {
-        if (failure.kind() != Failure.Kind.TIMEOUT && !segment.liveRanges.isEmpty()) {
+        if (failure.kind() != Failure.Kind.TIMEOUT) {
+            markSegmentFailed(segment, failure);
+        }
+    }
+
+    /** The kernel reports an error once for the whole file. */
+    private void markSegmentFailed(Segment segment, Failure failure) {
+        if (!segment.liveRanges.isEmpty()) {
             segment.writeBackFailed = true;
             context.reportUnreliableSlots(segment.listUnconfirmedRestoredSlots());
             volume.recordWriteBackFailure(failure);

@@ -3,10 +3,13 @@ package io.spongepool.core.disk;
 import static io.spongepool.core.disk.ScriptedFiles.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.core.api.Callback;
 import io.spongepool.core.common.Durations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -324,6 +327,32 @@ class DeviceSchedulerTest extends StoreTestBase {
         measureMillisUntil(() -> store.getFreedPoolBytes() == 0);
 
         assertThat(disk.getCachedBytes()).isEqualTo(16 << 10);
+    }
+
+    @Test
+    void releasesThousandsOfIdleWindowsWithinReclaimDeadline() {
+        startStore(disk);
+        List<Long> addresses = writeEvictedSlots(5000, 1);
+        store.setCacheLimits(Long.MAX_VALUE, 32 << 20, 1 << 30);
+        Collections.shuffle(addresses, new Random(1));
+        for (long address : addresses) {
+            store.read(
+                    address,
+                    0,
+                    16 << 10,
+                    Callback.of(
+                            data -> {
+                                data.release();
+                                readCount++;
+                            },
+                            failures::add));
+        }
+        measureMillisUntil(() -> readCount == addresses.size());
+
+        store.setCacheLimits(0, 4 << 20, 0);
+        clock.runForMillis(100_000);
+
+        assertThat(disk.getCachedBytes()).isZero();
     }
 
     @Test

@@ -42,10 +42,12 @@ class DiskFaultTest extends StoreTestBase {
         assertThat(store.countFailedDirectories()).isZero();
     }
 
-    @Test
-    void reportsAllUnconfirmedRestoredSlotsAfterFailedWriteBack() {
+    @ParameterizedTest
+    @CsvSource({"1", "35000"})
+    void reportsAllUnconfirmedRestoredSlotsAfterFailedWriteBack(int errorDelayMillis) {
         startStore(disk);
         List<Long> addresses = writeSlots(8, MIB, 1);
+        measureMillisUntil(() -> store.getUnwrittenBytes() == 0);
         createStore(disk);
         addresses.subList(0, 7).forEach(address -> store.restore(address, MIB));
         store.finishRestore();
@@ -54,7 +56,10 @@ class DiskFaultTest extends StoreTestBase {
         measureMillisUntil(() -> evictionCount == 2);
 
         disk.failures.put("writeBack", Failure.Kind.UNAVAILABLE);
+        disk.blockCalls("writeBack");
         evictSlots(addresses.subList(2, 3), true);
+        clock.runForMillis(errorDelayMillis);
+        disk.unblockCalls("writeBack");
         clock.runForMillis(200);
 
         assertThat(unreliableAddresses)
