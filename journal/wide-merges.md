@@ -177,6 +177,7 @@ gave 13,158 seeks before, and 5,648, 6,626 and 7,887 with 1, 1.5 and 2 shares. C
 Continuing with the old minimum failed a read there: a load waited 30 s behind page faults, whose number the simulator does not limit.
 
 An independent check found that the growing timeout kept 480 MiB of a stalled merge's windows cached 122 s after a reclaim, so it is now at most 90 s.
+A merge that read each run every 15 s kept them in every version. A window now also expires at the age of 30 s if the memory limit has halved since its creation.
 It also timed random reads on a scripted disk: four of six patterns took 4 to 10% longer, and two took 3 and 25% less. With that limit, 5,000 runs
 took 248, 231 and 235 s on new VMs, alone and not as the end of a sweep, so the difference is no proven gain. Before the limit, `peak` took 35.3, 35.1 and 34.5 s,
 against 35.5, 35.6 and 34.6 s for 4967fce.

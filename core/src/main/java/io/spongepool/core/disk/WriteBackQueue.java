@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Its write-back then returns at once, so the count of unwritten bytes is an upper bound that corrects itself.
  */
 final class WriteBackQueue {
-    private static final Failure LATE_FAILURE =
-            new Failure(Failure.Kind.UNAVAILABLE, "A write-back failed after its timeout");
-
     private static final class DirtySlot {
         final Range range;
         final long sinceNanos;
@@ -218,9 +215,7 @@ final class WriteBackQueue {
         boolean exclusive = volume.device.isShared() && (callCount == 0 || bytes >= volume.device.getTurnBytes() / 2);
         callCount++;
         volume.writeBacks.<Boolean>runCall(
-                exclusive
-                        ? callback -> volume.files.writeBackExclusively(dirty.segment.id, range, callback)
-                        : callback -> volume.files.writeBack(dirty.segment.id, range, callback),
+                callback -> startCall(dirty.segment, range, exclusive, callback),
                 Callback.of(
                         unused -> {
                             callCount--;
@@ -230,21 +225,23 @@ final class WriteBackQueue {
                         },
                         failure -> {
                             callCount--;
-                            onWriteBackFailure(dirty.segment, failure);
                             onComplete.accept(bytes);
-                        }),
-                lateResult -> {
-                    if (lateResult.isEmpty()) {
-                        markSegmentFailed(dirty.segment, LATE_FAILURE);
-                    }
-                });
+                        }));
         return bytes;
     }
 
-    /** A timeout has failed the directory already, and its call may still succeed. */
-    private void onWriteBackFailure(Segment segment, Failure failure) {
-        if (failure.kind() != Failure.Kind.TIMEOUT) {
-            markSegmentFailed(segment, failure);
+    /** Inspects the result before the watchdog does, because a device error also counts after the call's timeout. */
+    private void startCall(Segment segment, Range range, boolean exclusive, Callback<Boolean> callback) {
+        Callback<Boolean> completion = Callback.of(callback::onSuccess, failure -> {
+            if (failure.kind() != Failure.Kind.TRANSIENT && failure.kind() != Failure.Kind.TIMEOUT) {
+                markSegmentFailed(segment, failure);
+            }
+            callback.onFailure(failure);
+        });
+        if (exclusive) {
+            volume.files.writeBackExclusively(segment.id, range, completion);
+        } else {
+            volume.files.writeBack(segment.id, range, completion);
         }
     }
 

@@ -67,6 +67,22 @@ class DiskFaultTest extends StoreTestBase {
     }
 
     @Test
+    void evictsSlotsAfterTransientErrorsOutlastTimeout() {
+        startStore(disk);
+        List<Long> addresses = writeSlots(8, MIB, 1);
+        disk.failures.put("writeBack", Failure.Kind.TRANSIENT);
+        evictSlots(addresses.subList(0, 1), true);
+        clock.runForMillis(35_000);
+        disk.failures.clear();
+        clock.runForMillis(10_000);
+
+        evictSlots(addresses.subList(1, 8), true);
+        clock.runForMillis(10_000);
+
+        assertThat(disk.getCachedBytes()).isZero();
+    }
+
+    @Test
     void evictsWrittenSlotsAndKeepsRefusedSlotsOfOneSegment() {
         startStore(disk);
         List<Long> written = writeSlots(3, MIB, 1);
