@@ -177,10 +177,15 @@ gave 13,158 seeks before, and 5,648, 6,626 and 7,887 with 1, 1.5 and 2 shares. C
 Continuing with the old minimum failed a read there: a load waited 30 s behind page faults, whose number the simulator does not limit.
 
 An independent check found that the growing timeout kept 480 MiB of a stalled merge's windows cached 122 s after a reclaim, so it is now at most 90 s.
-A merge that read each run every 15 s kept them in every version. A window now also expires at the age of 30 s if the memory limit has halved since its creation.
 It also timed random reads on a scripted disk: four of six patterns took 4 to 10% longer, and two took 3 and 25% less. With that limit, 5,000 runs
 took 248, 231 and 235 s on new VMs, alone and not as the end of a sweep, so the difference is no proven gain. Before the limit, `peak` took 35.3, 35.1 and 34.5 s,
 against 35.5, 35.6 and 34.6 s for 4967fce.
 
 The gain over local files is only 1.1x at 5,000 runs, against 2.3x at 1,000. The read buffer and the page cache together could hold about 65 KB
 for each run, which would be 13,000 seeks, and the merge needs about 35,000. A call still waits up to 32 s, because an awaited read does not overtake prefetches.
+
+**Open: a merge that keeps reading keeps read-ahead on a lender after a reclaim.** With 9,000 runs, each read every 15 s, two lenders of 1 GiB
+cached 325 and 428 MiB after 122 s, and 209 and 595 in a second run. The pages are clean, and no metric counts them as lent. The guess was that windows
+from before the reclaim stay. 48c1d48 expired those at the age of 30 s. That worked on the scripted disk, but real lenders then cached 574 to 824 MiB in
+two runs, so it was reverted. Probably the new windows exceed the budget, which limits the length of each and not their sum. The runs of `peak` for
+that commit took 36 to 65 s, and 52 to 74 s for 4967fce, on a host that withheld CPU time. They show nothing.

@@ -47,8 +47,6 @@ final class ReadAhead {
         final Kind kind;
         final List<WaitingRead> waitingReads = new ArrayList<>();
         final RangeSet loadedRanges = new RangeSet();
-        final long creationNanos = scheduler.getNanos();
-        final long limitBytesAtCreation = budgetBytes + spareBytes;
         int submittedEnd;
         int loadedEnd;
         int unreadBytes;
@@ -61,12 +59,6 @@ final class ReadAhead {
             this.kind = kind;
             submittedEnd = range.offset();
             loadedEnd = range.offset();
-        }
-
-        /** A slow reader would otherwise keep a window long after a reclaim has withdrawn its memory. */
-        boolean hasOutlivedLimit(long nowNanos) {
-            return limitBytesAtCreation > MAX_OVERCOMMIT_FACTOR * (budgetBytes + spareBytes)
-                    && nowNanos - creationNanos > IDLE_NANOS;
         }
 
         @Override
@@ -218,8 +210,7 @@ final class ReadAhead {
                 Window next = windows.get(window.range.getEnd());
                 boolean expired = window.loadedEnd == window.range.getEnd()
                         && (next == null || next.loadedEnd > next.range.offset())
-                        && (nowNanos - window.lastUseNanos > (window.finished ? FINISHED_IDLE_NANOS : idleNanos)
-                                || window.hasOutlivedLimit(nowNanos));
+                        && nowNanos - window.lastUseNanos > (window.finished ? FINISHED_IDLE_NANOS : idleNanos);
                 if (expired) {
                     finishWindow(window);
                     finishSlot(window.segment, window.range);

@@ -356,22 +356,6 @@ class DeviceSchedulerTest extends StoreTestBase {
     }
 
     @Test
-    void releasesWindowOfSlowReaderAfterReclaim() {
-        startStore(disk);
-        long address = writeEvictedSlots(16, 1).get(0);
-        store.setCacheLimits(Long.MAX_VALUE, 32 << 20, 1 << 30);
-
-        for (int offset = 0; offset < 8 << 12; offset += 1 << 12) {
-            store.read(address, offset, 1 << 12, Callback.of(data -> data.release(), failures::add));
-            clock.runForMillis(13_000);
-            store.setCacheLimits(0, 4 << 20, 0);
-            clock.runForMillis(1000);
-        }
-
-        assertThat(disk.getCachedBytes()).isLessThanOrEqualTo(4 << 20);
-    }
-
-    @Test
     void countsAndDropsSharedPagesOfExpeditedEviction() {
         disk.largePageBytes = 256 << 10;
         startStore(disk);
