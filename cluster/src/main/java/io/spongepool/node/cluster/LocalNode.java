@@ -163,6 +163,7 @@ public final class LocalNode {
 
     public void pause() throws IOException {
         getProcess().sendSignal("STOP");
+        getProcess().waitUntilStopped();
     }
 
     public void resume() throws IOException {
