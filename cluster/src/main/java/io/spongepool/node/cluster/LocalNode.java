@@ -163,7 +163,6 @@ public final class LocalNode {
 
     public void pause() throws IOException {
         getProcess().sendSignal("STOP");
-        getProcess().waitUntilStopped();
     }
 
     public void resume() throws IOException {

@@ -44,15 +44,6 @@ record NodeProcess(ProcessHandle handle, Path configFile) {
         }
     }
 
-    /** SIGSTOP takes effect only once the main thread is scheduled. Its stop then interrupts the other threads. */
-    void waitUntilStopped() throws IOException {
-        Path statusFile = Path.of("/proc", String.valueOf(handle.pid()), "status");
-        Polling.waitUntil(
-                "process " + handle.pid() + " stops",
-                Duration.ofSeconds(30),
-                () -> !isRunning() || Files.readAllLines(statusFile).contains("State:\tT (stopped)"));
-    }
-
     boolean isRunning() {
         try {
             // An orphan stays a zombie where init does not reap. Its locks and ports are free once its last thread

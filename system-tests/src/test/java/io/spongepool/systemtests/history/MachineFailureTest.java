@@ -45,8 +45,6 @@ class MachineFailureTest extends FaultTestBase {
     void keepsFilesOfPausedOwnerOnlyWithinLease(int pauseSeconds, boolean leaseExpires) throws Exception {
         errorsExpected = leaseExpires;
         startLoadedCluster(createBuilder());
-        // The lender's chunks may all be the other owner's so far.
-        waitForMetric(OWNER, "HOLDERS", 3);
         cluster.pauseNodes(Duration.ofSeconds(pauseSeconds), OWNER);
         cluster.startLoad(OWNER).waitUntilReady();
         waitForProgress();
