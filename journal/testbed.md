@@ -145,3 +145,9 @@ memory instead.
 The largest disk request is about the bytes that a seek costs, and the read-ahead is eight such requests: 1 MiB and
 8 MiB at full size, 128 KiB and 1 MiB scaled. That read-ahead is the baseline's
 best. `--set nodes.seek-time=0ms` runs a scenario without seeks.
+
+## Paused nodes that kept running
+
+At 8da75ad, `.ci/run` failed one test of `MachineFailureTest` and three of `NodeOutageTest`. The first guesses, a late SIGSTOP and an owner without
+remote chunks, led to two waits that were reverted: the history shows the owner serving calls 13 s into its pause of 60 s. The shell that had started
+the run in the background exited at about that time, and Linux sends SIGCONT to an orphaned process group. The tests then passed unchanged. Use `setsid` for such runs.
