@@ -42,7 +42,7 @@ limit has. With calls of up to 4,099 bytes and all data, they take 19 s and 10 s
 
 **One check accepts more than before.** Since 0642a9b, the simulator's deadline of 2 s also passes if urgent evictions in
 progress cover the whole excess. That agrees with P3, since no eviction is left to start. It subtracts slot lengths from cached
-bytes, so it can count a slot whose pages the kernel has already dropped. The deadline of 120 s is unchanged.
+bytes, so it can count a slot whose pages the kernel has already dropped. The deadline of 120 s is unchanged. That change was later reverted.
 
 **P3 and P7 have a condition.** The manual's memory requirements exclude growth above 4 GiB/s, or during a pause of the node,
 under the multi-generation LRU. P3 itself says "however suddenly".

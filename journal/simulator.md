@@ -133,11 +133,12 @@ that call as a start. `CachedSlotsTest` times both cases. Only as many are exped
 
 Seed 2007967, one of 12,000, then failed the same check. Wrong guess: that the first version, which expedited all for any excess, had left
 the next reclaim nothing to start. In fact a memory pressure of 14 ms had started the urgent eviction of every lent chunk, on a disk of
-384 KiB/s, and a reclaim followed 1.8 s later. No system can start those evictions again, so the check was wrong. It now subtracts the bytes
+384 KiB/s, and a reclaim followed 1.8 s later. No system can start those evictions again, so the check was wrong. 0642a9b subtracted the bytes
 under urgent eviction from the excess. Unlike 4484093, that excuses nothing unless they cover all of it. An independent review with five mutations
 found two gaps in the first version: stalled evictions counted for ever, and slots that had already left the page cache were subtracted twice.
-The check now requires that the lent bytes have fallen, and counts only cached slots. A free also lowers those bytes, so it could hide stalled
+The next version required that the lent bytes have fallen, and counted only cached slots. A free also lowers those bytes, so it could hide stalled
 evictions. Requiring a completed eviction instead was tried, and fails in the same seed although the disk is busy: one write-back of 1 MiB takes 2.7 s there.
+That gap made the changed check less strict, so **the original check is restored**. Seed 2007967 fails it again, although the promise holds there.
 
 ## A constant that did not scale
 

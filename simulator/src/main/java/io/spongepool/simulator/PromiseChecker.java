@@ -85,22 +85,17 @@ final class PromiseChecker {
                 withSpace.size());
     }
 
-    /**
-     * Checks in 2 s that {@code lender} has started to evict what exceeds {@code limitBytes}. Earlier evictions count only
-     * if they are urgent, cover the whole excess and make progress.
-     */
+    /** Checks in 2 s that {@code lender} has started to evict what exceeds {@code limitBytes}. */
     static void expectEvictionStart(SimulatedNode lender, long limitBytes) {
         long startNanos = lender.queue.getNanos();
-        long startBytes = lender.getLentCacheBytes();
-        lender.queue.schedule(2 * Durations.SECOND, () -> {
-            long coveredBytes = lender.getLentCacheBytes() < startBytes ? lender.getReclaimingBytes() : 0;
-            Violation.check(
-                    lender.getLentCacheBytes() - coveredBytes <= Math.max(limitBytes, lender.lendLimitBytes)
-                            || lender.lastEvictionNanos >= startNanos
-                            || lender.faultyUntilNanos >= startNanos,
-                    "P3: {0} has not started to evict after 2 s",
-                    lender.info);
-        });
+        lender.queue.schedule(
+                2 * Durations.SECOND,
+                () -> Violation.check(
+                        lender.getLentCacheBytes() <= Math.max(limitBytes, lender.lendLimitBytes)
+                                || lender.lastEvictionNanos >= startNanos
+                                || lender.faultyUntilNanos >= startNanos,
+                        "P3: {0} has not started to evict after 2 s",
+                        lender.info));
     }
 
     /** Checks in 60 s that the bytes of {@code source} are gone from every node that has been reachable since. */

@@ -96,14 +96,6 @@ public final class SimulatedDisk implements SegmentFiles {
         pageCache.markLent(file, requireNonNull(file.slots.get(location.offset())));
     }
 
-    /** Returns whether the page cache still counts a lent slot. */
-    boolean isLent(long address) {
-        DiskAddress location = DiskAddress.decode(address);
-        SimulatedFile file = files.get(location.segmentId());
-        Slot slot = file == null ? null : file.slots.get(location.offset());
-        return slot != null && slot.lent;
-    }
-
     /** After a failed write-back, the kernel may drop the only copy of the bytes. */
     void loseSlot(Slot slot) {
         if (node.queue.drawBoolean(0.5)) {

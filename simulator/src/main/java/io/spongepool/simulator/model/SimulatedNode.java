@@ -170,11 +170,6 @@ public final class SimulatedNode implements EventLog {
         return disk.pageCache.getLentBytes();
     }
 
-    /** Returns the lent bytes whose urgent eviction is in progress. */
-    public long getReclaimingBytes() {
-        return diskStore == null ? 0 : diskStore.getReclaimingBytes();
-    }
-
     /** Returns the memory that the node really lends. */
     public long getLentBytes() {
         return getLentCacheBytes() + cleanCopies.getUsedBytes();
