@@ -172,6 +172,26 @@ class BenchCommandTest {
     }
 
     @Test
+    void readsFromDiskAfterProcessesTookAllLendersMemory() throws Exception {
+        JsonObject report = readReport(startScenario(
+                "--json",
+                "--set=stores=spongepool",
+                "--set=setting.placement.strict-tier-order=true",
+                "--set=nodes.lenders.disk-rate=64 MiB/s",
+                "--set=tasks.reducer.size=192 MiB",
+                "--set=tasks.reducer.wait-for-faults=true",
+                "--set=fault.lender.action=grow",
+                "--set=fault.lender.count=3",
+                "--set=fault.lender.duration=3s",
+                "--set=fault.lender.min-lent=1m"));
+
+        assumeTrue(isEnforced(report, "memory growth") && isEnforced(report, "disk rate"), "Needs root and FUSE");
+        JsonObject measurements = getSummary(report, "spongepool").getAsJsonObject("measurements");
+        assertThat(measurements.get("grow_seconds").getAsDouble()).isPositive();
+        assertThat(measurements.get("disk_read_bytes.lenders").getAsDouble()).isGreaterThan(1 << 20);
+    }
+
+    @Test
     void failsIfFaultTargetIsNotFull() throws Exception {
         Process process = startScenario(
                 "--set=stores=spongepool", "--set=fault.lender.action=reclaim", "--set=fault.lender.min-lent=1g");

@@ -140,7 +140,10 @@ public final class BenchRun {
         if (deployment instanceof SpongepoolDeployment spongepool) {
             monitor = new ClusterMonitor(testbed, spongepool, recorder);
             reclaimMeter = new ReclaimMeter(testbed, spongepool, recorder);
-            prepareFaults(new FaultInjector(testbed, spongepool, monitor, reclaimMeter, diskUsage), writers, faults);
+            prepareFaults(
+                    new FaultInjector(testbed, spongepool, monitor, reclaimMeter, diskUsage, recorder),
+                    writers,
+                    faults);
             if (!tasks.isEmpty() && tasks.stream().allMatch(task -> task.waitsForFaults() && task.scanCount() == 0)) {
                 // Only an untimed verification follows the faults, and it would take longer than the rest of the run.
                 activities.add(startMillis -> {

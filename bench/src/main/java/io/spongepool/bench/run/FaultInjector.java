@@ -6,6 +6,7 @@ import io.spongepool.bench.testbed.Concurrency;
 import io.spongepool.bench.testbed.EmulatedDisk;
 import io.spongepool.bench.testbed.Testbed;
 import io.spongepool.bench.testbed.VirtualNetwork;
+import io.spongepool.bench.testbed.WorkerMemory;
 import io.spongepool.node.cluster.LocalNode;
 import java.io.IOException;
 
@@ -15,12 +16,13 @@ record FaultInjector(
         SpongepoolDeployment deployment,
         ClusterMonitor monitor,
         ReclaimMeter reclaimMeter,
-        DiskUsage diskUsage) {
+        DiskUsage diskUsage,
+        RunRecorder recorder) {
     private static final int SLOWDOWN_FACTOR = 20;
 
     /** Applies {@code fault} now, and returns when it is undone or, for a reclaim, complete. */
     void injectFault(FaultSpec fault) throws IOException, InterruptedException {
-        boolean unavailable = fault.action() != FaultSpec.Action.RECLAIM && fault.action() != FaultSpec.Action.DRAIN;
+        boolean unavailable = !fault.action().keepsNodeAvailable();
         int localCount = (int) fault.candidates().stream()
                 .limit(fault.count())
                 .filter(node -> testbed.share.isLocal(node.index()))
@@ -75,6 +77,20 @@ record FaultInjector(
                     node.lend(Long.MAX_VALUE);
                 }
             }
+            case GROW -> setMemoryFault(spec, active);
+        }
+    }
+
+    private void setMemoryFault(NodeSpec node, boolean active) throws IOException, InterruptedException {
+        WorkerMemory memory = testbed.getMemory(node).orElse(null);
+        if (memory == null) {
+            testbed.unenforcedLimits.add("memory growth (needs enforced worker memory)");
+        } else if (active) {
+            long startNanos = System.nanoTime();
+            memory.allocateIdleMemory();
+            recorder.recordSecondsSince("grow_seconds", startNanos);
+        } else {
+            memory.freeIdleMemory();
         }
     }
 

@@ -34,7 +34,12 @@ public record FaultSpec(
         SLOW,
         SLOW_DISK,
         RECLAIM,
-        DRAIN;
+        DRAIN,
+        GROW;
+
+        public boolean keepsNodeAvailable() {
+            return this == RECLAIM || this == DRAIN || this == GROW;
+        }
 
         @Override
         public String toString() {

@@ -1,11 +1,15 @@
 package io.spongepool.bench.testbed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spongepool.bench.scenario.NodeSpec;
 import io.spongepool.node.cluster.os.MemoryCgroup;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory cgroup of one worker, for its node, its tasks and their page cache. The limit is the idle memory and the
@@ -22,6 +26,8 @@ public final class WorkerMemory {
 
     private final NodeSpec node;
     private final MemoryCgroup cgroup;
+    private final Cleanup cleanup;
+    private @Nullable Process allocator;
     private long reservedBytes;
     private long initialHugePageBytes;
     private long limitBytes;
@@ -29,6 +35,7 @@ public final class WorkerMemory {
     WorkerMemory(NodeSpec node, MemoryCgroup cgroup, Cleanup cleanup) throws IOException {
         this.node = node;
         this.cgroup = cgroup;
+        this.cleanup = cleanup;
         updateLimit();
         cleanup.startPeriodicTask(UPDATE_INTERVAL, () -> {
             try {
@@ -59,6 +66,27 @@ public final class WorkerMemory {
         updateLimit();
     }
 
+    /** Starts a process that touches all idle memory at once, and waits until it has. The limit is fixed meanwhile. */
+    public void allocateIdleMemory() throws IOException {
+        List<String> command = new ArrayList<>(cgroup.getCommandPrefix());
+        // dd fills its buffer before the first write, and then blocks on the full pipe.
+        command.addAll(List.of("dd", "if=/dev/zero", "bs=" + node.memoryBytes(), "count=1", "iflag=fullblock"));
+        Process process;
+        synchronized (this) {
+            process = cleanup.startProcess(new ProcessBuilder(command));
+            allocator = process;
+        }
+        if (process.getInputStream().read() < 0) {
+            throw new IOException(
+                    "A process on worker " + node.index() + " could not allocate " + node.memoryBytes() + " bytes");
+        }
+    }
+
+    public synchronized void freeIdleMemory() throws InterruptedException {
+        requireNonNull(allocator).destroyForcibly().waitFor();
+        allocator = null;
+    }
+
     public boolean hasOomKill() throws IOException {
         return cgroup.hasOomKill();
     }
@@ -71,6 +99,9 @@ public final class WorkerMemory {
     }
 
     private synchronized void updateLimit() throws IOException {
+        if (allocator != null) {
+            return;
+        }
         Map<String, Long> statistics = cgroup.readStatistics();
         // A node that lends anonymous memory puts it in huge pages, which must not raise the limit.
         long lentBytes =
