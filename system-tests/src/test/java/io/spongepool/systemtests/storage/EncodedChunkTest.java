@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,13 +32,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EncodedChunkTest {
     private static final String MARKER = "confidential row";
     private static final int FILE_BYTES = 24 << 20;
+    private static final int MAX_FILE_COUNT = 10;
 
     @TempDir
     Path directory;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void storesOnlyCiphertextOnHoldersAndReadsItAfterFaults(boolean compression) throws IOException {
+    void storesOnlyCiphertextOnHoldersAndReadsItAfterFaults(boolean compression) throws Exception {
         try (LocalCluster cluster = createBuilder(4)
                         .diskBytes(1L << 30)
                         .setting(0, "disk.size", "0")
@@ -46,23 +48,35 @@ class EncodedChunkTest {
                 SpillSession session = SpillSession.open(cluster.getNode(0).getSocket(), "rows")) {
             LocalNode owner = cluster.getNode(0);
             byte[] content = createRows();
-            SpillFile file = writeAndPlaceFile(session, owner, content);
+            List<LocalNode> holders = cluster.getNodes().subList(1, 4);
+            List<SpillFile> files = new ArrayList<>();
+            files.add(writeAndPlaceFile(session, owner, content));
+            // A stripe uses two of the three holders, and the owner avoids one that answered late for up to 3 s.
+            while (!haveChunkFiles(holders) && files.size() < MAX_FILE_COUNT) {
+                Thread.sleep(1000);
+                files.add(writeAndPlaceFile(session, owner, content));
+            }
 
             long heldBytes = 0;
-            for (LocalNode holder : cluster.getNodes().subList(1, 4)) {
-                heldBytes += holder.getMetric("ADMITTED_BYTES_TOTAL");
+            LocalNode fullestHolder = holders.get(0);
+            for (LocalNode holder : holders) {
+                long admittedBytes = holder.getMetric("ADMITTED_BYTES_TOTAL");
+                heldBytes += admittedBytes;
+                if (admittedBytes > fullestHolder.getMetric("ADMITTED_BYTES_TOTAL")) {
+                    fullestHolder = holder;
+                }
                 assertThat(listChunkFiles(holder))
                         .isNotEmpty()
                         .allSatisfy(path -> assertThat(Files.readString(path, StandardCharsets.ISO_8859_1)
                                         .contains(MARKER))
                                 .isFalse());
             }
-            assertThat(heldBytes < FILE_BYTES)
+            assertThat(heldBytes < (long) files.size() * FILE_BYTES)
                     .as("%d bytes are held", heldBytes)
                     .isEqualTo(compression);
 
             owner.restart();
-            for (Path path : listChunkFiles(cluster.getNode(1))) {
+            for (Path path : listChunkFiles(fullestHolder)) {
                 try (RandomAccessFile chunks = new RandomAccessFile(path.toFile(), "rw")) {
                     for (long offset = 0; offset < chunks.length(); offset += 64 << 10) {
                         chunks.seek(offset);
@@ -70,7 +84,9 @@ class EncodedChunkTest {
                     }
                 }
             }
-            verifyFile(file, content);
+            for (SpillFile file : files) {
+                verifyFile(file, content);
+            }
             assertThat(owner.getMetric("REBUILT_BYTES_TOTAL")).isPositive();
         }
     }
@@ -150,6 +166,15 @@ class EncodedChunkTest {
         try (InputStream input = file.openInputStream()) {
             assertThat(Arrays.mismatch(input.readAllBytes(), expected)).isEqualTo(-1);
         }
+    }
+
+    private static boolean haveChunkFiles(List<LocalNode> nodes) throws IOException {
+        for (LocalNode node : nodes) {
+            if (listChunkFiles(node).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static List<Path> listChunkFiles(LocalNode node) throws IOException {
