@@ -138,7 +138,23 @@ under urgent eviction from the excess. Unlike 4484093, that excuses nothing unle
 found two gaps in the first version: stalled evictions counted for ever, and slots that had already left the page cache were subtracted twice.
 The next version required that the lent bytes have fallen, and counted only cached slots. A free also lowers those bytes, so it could hide stalled
 evictions. Requiring a completed eviction instead was tried, and fails in the same seed although the disk is busy: one write-back of 1 MiB takes 2.7 s there.
-That gap made the changed check less strict, so **the original check is restored**. Seed 2007967 fails it again, although the promise holds there.
+That gap made the changed check less strict, so 32d124a restored the original, which seed 2007967 failed again.
+
+An independent trace of that seed confirmed that the promise holds: the reclaim comes at 5.8 s, all 2.8 MB of lent chunks are under
+urgent eviction, and the device writes them from 5.5 to 8.2 s. The present check therefore asks the device. It accepts earlier
+evictions only if they are urgent, cover the whole excess, and the device was transferring one of them during the 2 s. Neither a free nor a
+wait in the device's queue counts. Both checks were evaluated in the same runs of 1,000 seeds from 2007000:
+
+| Mutation | Failures of the original check | Of the present check |
+|---|---|---|
+| None | 1 (seed 2007967) | 0 |
+| The lender evicts nothing | 223 | 223 |
+| Evictions start 3 s late | 224 | 224 |
+| Earlier evictions are not expedited | 1 (seed 2007967) | 1 |
+| Urgent write-backs are never submitted | 1 | 1 |
+| Urgent evictions never complete | 1 | 1 |
+| Evictions complete without dropping their pages | 3 | 3 |
+| No eviction starts while another is in progress; no eviction is urgent | 0; 0 | 0; 0 |
 
 ## A constant that did not scale
 

@@ -7,6 +7,7 @@ import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.SimulatedNode;
+import io.spongepool.simulator.model.UrgentEvictions;
 import io.spongepool.simulator.model.Violation;
 import java.util.HashMap;
 import java.util.List;
@@ -85,17 +86,24 @@ final class PromiseChecker {
                 withSpace.size());
     }
 
-    /** Checks in 2 s that {@code lender} has started to evict what exceeds {@code limitBytes}. */
+    /**
+     * Checks in 2 s that {@code lender} has started to evict what exceeds {@code limitBytes}. Earlier evictions count only
+     * if they are urgent and cover the whole excess, so that none is left to start, and the device writes one in those 2 s.
+     */
     static void expectEvictionStart(SimulatedNode lender, long limitBytes) {
         long startNanos = lender.queue.getNanos();
-        lender.queue.schedule(
-                2 * Durations.SECOND,
-                () -> Violation.check(
-                        lender.getLentCacheBytes() <= Math.max(limitBytes, lender.lendLimitBytes)
-                                || lender.lastEvictionNanos >= startNanos
-                                || lender.faultyUntilNanos >= startNanos,
-                        "P3: {0} has not started to evict after 2 s",
-                        lender.info));
+        UrgentEvictions earlierEvictions = lender.getUrgentEvictions();
+        lender.queue.schedule(2 * Durations.SECOND, () -> {
+            long coveredBytes = earlierEvictions.hasTransferBetween(startNanos, lender.queue.getNanos())
+                    ? lender.getUrgentEvictions().getBytes()
+                    : 0;
+            Violation.check(
+                    lender.getLentCacheBytes() - coveredBytes <= Math.max(limitBytes, lender.lendLimitBytes)
+                            || lender.lastEvictionNanos >= startNanos
+                            || lender.faultyUntilNanos >= startNanos,
+                    "P3: {0} has not started to evict after 2 s",
+                    lender.info);
+        });
     }
 
     /** Checks in 60 s that the bytes of {@code source} are gone from every node that has been reachable since. */

@@ -25,6 +25,12 @@ class SeededSimulationTest {
         assertThatCode(() -> SeededSimulation.run(3013282)).doesNotThrowAnyException();
     }
 
+    /** In this seed, a reclaim finds every lent chunk already under urgent eviction. */
+    @Test
+    void acceptsReclaimWithNoEvictionLeftToStart() {
+        assertThatCode(() -> SeededSimulation.run(2007967)).doesNotThrowAnyException();
+    }
+
     @Test
     void replaysSeedExactly() {
         for (int seed = 0; seed < 10; seed++) {

@@ -15,6 +15,9 @@ final class AuditedDiskStore implements DiskStore {
     private final DiskStore store;
     private final Set<Long> evictedAddresses = new HashSet<>();
 
+    /** The urgent evictions in progress. */
+    private final Set<Long> urgentAddresses = new HashSet<>();
+
     /** The slots of other nodes' chunks in the memory tier, until they are freed or reported as evicted. */
     private final Set<Long> lentAddresses = new HashSet<>();
 
@@ -27,6 +30,13 @@ final class AuditedDiskStore implements DiskStore {
 
     long getLentBytes() {
         return lentBytes;
+    }
+
+    UrgentEvictions getUrgentEvictions() {
+        return new UrgentEvictions(urgentAddresses.stream()
+                .flatMap(address -> node.disk.findSlot(address).stream())
+                .filter(slot -> slot.lent)
+                .toList());
     }
 
     /** Counts a newly stored chunk of another node as lent, unless it is on its way to the disk tier. */
@@ -66,7 +76,11 @@ final class AuditedDiskStore implements DiskStore {
     public void evict(long address, boolean urgent, Runnable onComplete) {
         Violation.check(evictedAddresses.add(address), "Accounting: slot {0} is evicted twice", address);
         node.lastEvictionNanos = node.queue.getNanos();
+        if (urgent) {
+            urgentAddresses.add(address);
+        }
         store.evict(address, urgent, () -> {
+            urgentAddresses.remove(address);
             setLent(address, false);
             onComplete.run();
         });
@@ -76,6 +90,7 @@ final class AuditedDiskStore implements DiskStore {
     public void expediteEviction(long address) {
         Violation.check(evictedAddresses.contains(address), "Accounting: slot {0} is not being evicted", address);
         node.lastEvictionNanos = node.queue.getNanos();
+        urgentAddresses.add(address);
         store.expediteEviction(address);
     }
 
@@ -112,6 +127,7 @@ final class AuditedDiskStore implements DiskStore {
                 address);
         setLent(address, false);
         evictedAddresses.remove(address);
+        urgentAddresses.remove(address);
         store.free(address, capacity);
     }
 

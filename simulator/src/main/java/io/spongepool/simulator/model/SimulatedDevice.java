@@ -65,6 +65,11 @@ public final class SimulatedDevice {
         return seekCount;
     }
 
+    /** Returns when the device would start a request that is submitted now. */
+    long getNextStartNanos() {
+        return Math.max(idleAtNanos, queue.getNanos());
+    }
+
     SegmentFiles.Counters getCounters() {
         long queuedNanos = Math.max(0, idleAtNanos - queue.getNanos());
         return new SegmentFiles.Counters(
@@ -112,7 +117,7 @@ public final class SimulatedDevice {
         lastFile = file;
         lastEndOffset = offset + length;
         busyNanos += serviceNanos;
-        idleAtNanos = Math.max(idleAtNanos, queue.getNanos()) + serviceNanos;
+        idleAtNanos = getNextStartNanos() + serviceNanos;
         queue.schedule(idleAtNanos - queue.getNanos(), count);
         return idleAtNanos - queue.getNanos();
     }

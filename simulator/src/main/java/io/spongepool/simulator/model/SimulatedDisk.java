@@ -96,6 +96,11 @@ public final class SimulatedDisk implements SegmentFiles {
         pageCache.markLent(file, requireNonNull(file.slots.get(location.offset())));
     }
 
+    Optional<Slot> findSlot(long address) {
+        DiskAddress location = DiskAddress.decode(address);
+        return Optional.ofNullable(files.get(location.segmentId())).map(file -> file.slots.get(location.offset()));
+    }
+
     /** After a failed write-back, the kernel may drop the only copy of the bytes. */
     void loseSlot(Slot slot) {
         if (node.queue.drawBoolean(0.5)) {

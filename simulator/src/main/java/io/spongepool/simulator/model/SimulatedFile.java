@@ -1,5 +1,6 @@
 package io.spongepool.simulator.model;
 
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.port.SegmentFiles.Range;
 import java.util.ArrayList;
@@ -19,6 +20,11 @@ final class SimulatedFile {
 
         /** The slot holds another node's chunk in the memory tier, and has a cached page. */
         boolean lent;
+
+        /** When the device starts and ends the last write-back request with pages of this slot, without the wait in its queue. */
+        long transferStartNanos = Durations.NEVER;
+
+        long transferEndNanos = Durations.NEVER;
 
         Slot(Range range, Content content) {
             this.range = range;

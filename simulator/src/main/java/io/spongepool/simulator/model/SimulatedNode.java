@@ -170,6 +170,10 @@ public final class SimulatedNode implements EventLog {
         return disk.pageCache.getLentBytes();
     }
 
+    public UrgentEvictions getUrgentEvictions() {
+        return requireNonNull(diskStore).getUrgentEvictions();
+    }
+
     /** Returns the memory that the node really lends. */
     public long getLentBytes() {
         return getLentCacheBytes() + cleanCopies.getUsedBytes();

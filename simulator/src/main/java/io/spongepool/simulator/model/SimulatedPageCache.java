@@ -113,8 +113,13 @@ public final class SimulatedPageCache {
     long writeBack(SimulatedFile file, Range range) {
         for (Range run : file.unsubmitted.listRuns(range, true)) {
             file.unsubmitted.remove(run);
+            long startNanos = device.getNextStartNanos();
             long delayNanos = device.write(file, run.offset(), run.length());
             file.writeEndNanos = node.queue.getNanos() + delayNanos;
+            for (SimulatedFile.Slot slot : file.listSlots(run)) {
+                slot.transferStartNanos = startNanos;
+                slot.transferEndNanos = file.writeEndNanos;
+            }
             node.queue.schedule(delayNanos, () -> finishWrite(file, run));
         }
         if (file.unsubmitted.isEmpty()) {
