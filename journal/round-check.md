@@ -46,3 +46,11 @@ bytes, so it can count a slot whose pages the kernel has already dropped. The de
 
 **P3 and P7 have a condition.** The manual's memory requirements exclude growth above 4 GiB/s, or during a pause of the node,
 under the multi-generation LRU. P3 itself says "however suddenly".
+
+## A test that required chunks on every holder
+
+CI failed once in `EncodedChunkTest`: one of three holders had no chunk file. With three holders and no local disk, a stripe is a
+mirror on two of them, and the owner avoids a holder that answered a probe late for up to 3 s, which is longer than the test's write.
+21 runs on two overloaded cores did not reproduce it. Pausing one holder during the write did, both times, and the file read back
+intact. So the likely cause is the test's assumption. It now writes further files, at most ten, until every holder has chunks, checks
+all of them as before, and corrupts the fullest holder instead of the first.

@@ -4,6 +4,8 @@ import java.nio.file.Path;
 
 /** The files through which a client connects over named pipes. docs/client-protocol.md has the handshake. */
 public final class PipeLayout {
+    public static final String DIRECTORY_SUFFIX = ".pipes";
+
     /** The pipe to which a client writes a byte after it has locked its claim file. */
     public static final String LISTEN_PIPE = "listen";
 
@@ -20,6 +22,6 @@ public final class PipeLayout {
     private PipeLayout() {}
 
     public static Path getDirectory(Path socket) {
-        return socket.resolveSibling(socket.getFileName() + ".pipes");
+        return socket.resolveSibling(socket.getFileName() + DIRECTORY_SUFFIX);
     }
 }

@@ -101,8 +101,10 @@ public final class SpongepoolDeployment implements Deployment {
     public List<String> createWarmUpAddresses(NodeSpec node) throws IOException {
         Path socket = getNode(node).getSocket();
         Path alias = Files.createSymbolicLink(socket.resolveSibling("warm.sock"), socket.getFileName());
+        // The constant is inlined, so this also runs with the protocol jar of 0.1.0, which lacks PipeLayout.
         Files.createSymbolicLink(
-                PipeLayout.getDirectory(alias), PipeLayout.getDirectory(socket).getFileName());
+                Path.of(alias + PipeLayout.DIRECTORY_SUFFIX),
+                Path.of(socket.getFileName() + PipeLayout.DIRECTORY_SUFFIX));
         return List.of(alias.toString());
     }
 
