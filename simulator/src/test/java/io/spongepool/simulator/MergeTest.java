@@ -142,6 +142,41 @@ class MergeTest {
         assertThat(getAmplification()).isLessThan(1.05);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "a reclaim command, 1024, 0, true",
+        "another process takes the memory, 0, 2048, true",
+        "a small fall of the pool limit, 900, 2048, false"
+    })
+    void boundsReadAheadOfSlowMergeAfterReclaim(String name, long poolMib, long lendMib, boolean expectedBounded) {
+        startCluster(1, 2, 1024L * MIB);
+        Merge merge = createMerge(1000, 250 * MIB);
+        setHolderLimits(1024, 0);
+        queue.runFor(30 * SECOND);
+        setHolderLimits(1024, 2048);
+        merge.start(BLOCK_BYTES, 15 * MILLISECOND);
+        queue.runFor(30 * SECOND);
+
+        setHolderLimits(poolMib, lendMib);
+
+        for (int second = 0; second < 130; second++) {
+            queue.runFor(SECOND);
+            long bytes = nodes.get(1).getStatus().get(Metric.READ_AHEAD_BYTES);
+            assertThat(bytes <= BUFFER_CHUNKS * CHUNK_BYTES)
+                    .as("%s: %d bytes after %d s", name, bytes, second)
+                    .isEqualTo(expectedBounded);
+        }
+    }
+
+    private void setHolderLimits(long poolMib, long lendMib) {
+        for (SimulatedNode holder : nodes.subList(1, nodes.size())) {
+            holder.execute(core -> {
+                core.getAdminService().setPoolLimits(poolMib * MIB, 150L * MIB);
+                core.getAdminService().setLendLimit(lendMib * MIB);
+            });
+        }
+    }
+
     @Test
     void sharesTheBufferAmongConcurrentMerges() {
         startCluster(1, 1024L * MIB);

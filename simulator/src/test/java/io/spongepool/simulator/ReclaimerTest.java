@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -83,6 +84,24 @@ class ReclaimerTest {
         assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isEqualTo(12);
         assertThat(requestedMoves).hasSize(expectedMoveCount);
         assertThat(holder.getStatus().summary().state()).isEqualTo(expectedState);
+    }
+
+    @Test
+    void continuesReclaimWhileRefusedPagesStayCached() {
+        fillHolder();
+        holder.disk.failing = true;
+
+        holder.execute(core -> core.getAdminService().setLendLimit(0));
+        queue.runFor(5 * SECOND + SECOND / 2);
+
+        assertThat(holder.getStatus().get(Metric.LENT_RESIDENT_BYTES)).isEqualTo(12 * CHUNK_BYTES);
+        assertThat(holder.getStatus().get(Metric.RECLAIM_ELAPSED_SECONDS)).isEqualTo(5);
+        holder.disk.failing = false;
+        queue.runFor(120 * SECOND);
+        assertThat(holder.getStatus().get(Metric.LENT_RESIDENT_BYTES))
+                .as("after the lease's expiry")
+                .isZero();
+        assertThat(holder.getStatus().get(Metric.RECLAIM_ELAPSED_SECONDS)).isZero();
     }
 
     private void fillHolder() {

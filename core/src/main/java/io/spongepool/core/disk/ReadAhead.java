@@ -9,6 +9,7 @@ import io.spongepool.core.port.Scheduler;
 import io.spongepool.core.port.SegmentFiles.Range;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ final class ReadAhead {
     /** Windows shrink only as readers arrive, so together they may exceed the budget by this factor. */
     private static final int MAX_OVERCOMMIT_FACTOR = 2;
 
+    /** This part of {@link #limitBytes} is reserved for the requested ranges that are loaded between two trims. */
+    private static final int RESERVE_DIVISOR = 4;
+
     private static final long IDLE_NANOS = 30 * Durations.SECOND;
     /** A merge returns to a window only after the seeks for all the others. */
     private static final long IDLE_NANOS_PER_WINDOW = 50 * Durations.MILLISECOND;
@@ -50,6 +54,7 @@ final class ReadAhead {
         int submittedEnd;
         int loadedEnd;
         int unreadBytes;
+        int pendingReadCount;
         boolean finished;
         long lastUseNanos;
 
@@ -59,6 +64,11 @@ final class ReadAhead {
             this.kind = kind;
             submittedEnd = range.offset();
             loadedEnd = range.offset();
+        }
+
+        /** A load or a read that follows the release would leave pages cached that no window tracks. */
+        boolean isReleasable() {
+            return loadedEnd == range.getEnd() && pendingReadCount == 0;
         }
 
         @Override
@@ -108,8 +118,15 @@ final class ReadAhead {
     private final Map<Segment, Integer> earlyOffsetsBySegment = new LinkedHashMap<>();
     /** The evicted ranges that are cached in spare memory, oldest segment first. */
     private final Map<Segment, RangeSet> retainedRangesBySegment = new LinkedHashMap<>();
+    /** The parts of windows, read or not, that are neither released nor retained. */
+    private final Map<Segment, RangeSet> windowRangesBySegment = new LinkedHashMap<>();
 
     private long budgetBytes = 16 << 20;
+    /** Bounds the sum of {@link #windowBytes} and {@link #retainedBytes} beyond {@link #spareBytes}. */
+    private long limitBytes = Long.MAX_VALUE;
+
+    private long windowBytes;
+    private long addedBytesSinceTrim;
     private long spareBytes;
     private long retainedBytes;
     private long unreadBytes;
@@ -130,7 +147,19 @@ final class ReadAhead {
         }
     }
 
-    /** Runs {@code start} once {@code range} of {@code slot} is cached. Only sequential reads get a long window. */
+    void setHardLimit(long newLimitBytes) {
+        limitBytes = newLimitBytes;
+    }
+
+    /** Includes the windows that are not loaded yet. */
+    long getCachedBytes() {
+        return windowBytes + retainedBytes;
+    }
+
+    /**
+     * Runs {@code start} once {@code range} of {@code slot} is cached. Only sequential reads get a long window. The
+     * caller must call {@link #finishRead} after the read.
+     */
     void scheduleRead(Segment segment, Range slot, Range range, Runnable start) {
         NavigableMap<Integer, Window> windows = windowsBySegment.computeIfAbsent(segment, unused -> new TreeMap<>());
         int end = (range.getEnd() + DiskStore.BLOCK_BYTES - 1) & -DiskStore.BLOCK_BYTES;
@@ -141,10 +170,16 @@ final class ReadAhead {
             window = previous != null && previousEnd > offset
                     ? previous.getValue()
                     : addWindow(segment, windows, offset, end, offset == slot.offset() || offset == previousEnd);
+            window.pendingReadCount++;
             consumeRange(window, Math.max(offset, range.offset()), Math.min(window.range.getEnd(), end));
         }
         if (window != null) {
+            // A repeated read caches pages of a window again after finishSlot has released them.
+            addWindowRange(segment, range);
             continueWindow(windows, window);
+        }
+        if (addedBytesSinceTrim > limitBytes / RESERVE_DIVISOR / 2) {
+            trimWindows();
         }
         if (window == null || window.loadedEnd >= end) {
             start.run();
@@ -153,15 +188,20 @@ final class ReadAhead {
         }
     }
 
+    void finishRead(Segment segment, Range range) {
+        NavigableMap<Integer, Window> windows = windowsBySegment.get(segment);
+        for (int offset = range.offset() & -DiskStore.BLOCK_BYTES; windows != null && offset < range.getEnd(); ) {
+            Window window = requireNonNull(windows.floorEntry(offset)).getValue();
+            window.pendingReadCount--;
+            offset = window.range.getEnd();
+        }
+    }
+
     /** A slot is usually read once, and its pages would displace the pool's. */
     void finishSlot(Segment segment, Range slot) {
+        windowBytes -= removeRange(windowRangesBySegment.get(segment), slot);
         if (!segment.pooledRanges.contains(slot) && !tryRetainRange(segment, slot, spareBytes / 2)) {
-            RangeSet ranges = retainedRangesBySegment.get(segment);
-            if (ranges != null) {
-                retainedBytes -= ranges.getByteCount();
-                ranges.remove(slot);
-                retainedBytes += ranges.getByteCount();
-            }
+            retainedBytes -= removeRange(retainedRangesBySegment.get(segment), slot);
             dropper.releaseRange(segment, slot);
         }
     }
@@ -206,9 +246,9 @@ final class ReadAhead {
         long idleNanos = Math.min(MAX_IDLE_NANOS, IDLE_NANOS + unfinishedCount * IDLE_NANOS_PER_WINDOW);
         windowsBySegment.values().removeIf(windows -> {
             windows.values().removeIf(window -> {
-                // A read that spans two windows waits for the second.
+                // The reader of a finished window may be waiting for the next one.
                 Window next = windows.get(window.range.getEnd());
-                boolean expired = window.loadedEnd == window.range.getEnd()
+                boolean expired = window.isReleasable()
                         && (next == null || next.loadedEnd > next.range.offset())
                         && nowNanos - window.lastUseNanos > (window.finished ? FINISHED_IDLE_NANOS : idleNanos);
                 if (expired) {
@@ -219,11 +259,14 @@ final class ReadAhead {
             });
             return windows.isEmpty();
         });
+        trimWindows();
         queuesByDevice.keySet().forEach(DeviceScheduler::requestDispatch);
     }
 
     void removeSegment(Segment segment) {
         takeRetainedRanges(segment);
+        windowBytes -= Objects.requireNonNullElseGet(windowRangesBySegment.remove(segment), RangeSet::new)
+                .getByteCount();
         earlyOffsetsBySegment.remove(segment);
         NavigableMap<Integer, Window> windows = windowsBySegment.remove(segment);
         if (windows != null) {
@@ -231,12 +274,42 @@ final class ReadAhead {
         }
     }
 
+    /** Returns the bytes that windows may add ahead of their readers. It is negative while they exceed the limit. */
+    private long getFreeBytes() {
+        return limitBytes - limitBytes / RESERVE_DIVISOR - getCachedBytes() + spareBytes;
+    }
+
+    /** Releases finished windows, and then the longest ones, until {@link #getFreeBytes} is not negative. */
+    private void trimWindows() {
+        addedBytesSinceTrim = 0;
+        if (getFreeBytes() >= 0) {
+            return;
+        }
+        List<Window> candidates = windowsBySegment.values().stream()
+                .flatMap(windows -> windows.values().stream())
+                .filter(Window::isReleasable)
+                .sorted(Comparator.<Window, Boolean>comparing(window -> !window.finished)
+                        .thenComparingInt(window -> -window.range.length()))
+                .toList();
+        for (int index = 0; index < candidates.size() && getFreeBytes() < 0; index++) {
+            Window window = candidates.get(index);
+            requireNonNull(windowsBySegment.get(window.segment)).remove(window.range.offset());
+            finishWindow(window);
+            finishSlot(window.segment, window.range);
+        }
+    }
+
+    private long getBudgetBytes() {
+        return Math.min(budgetBytes, limitBytes - limitBytes / RESERVE_DIVISOR);
+    }
+
     /** Starts the next window once half of a long one is read, so that a merge does not stall at each window's end. */
     private void continueWindow(NavigableMap<Integer, Window> windows, Window window) {
         int offset = window.range.getEnd();
         if (window.range.length() >= MIN_WINDOW_BYTES
                 && window.unreadBytes <= window.range.length() / 2
-                && unreadBytes < budgetBytes
+                && unreadBytes < getBudgetBytes()
+                && getFreeBytes() >= MIN_WINDOW_BYTES
                 && !windows.containsKey(offset)
                 && findEvictedOffset(window.segment, offset) == offset) {
             addWindow(window.segment, windows, offset, offset + DiskStore.BLOCK_BYTES, true);
@@ -246,13 +319,14 @@ final class ReadAhead {
     private Window addWindow(
             Segment segment, NavigableMap<Integer, Window> windows, int offset, int minEnd, boolean sequential) {
         DeviceScheduler device = segment.volume.device;
-        long totalBytes = budgetBytes + Math.max(0, spareBytes - retainedBytes);
+        long totalBytes = getBudgetBytes() + Math.max(0, spareBytes - retainedBytes);
         long shareBytes = !sequential || unreadBytes > MAX_OVERCOMMIT_FACTOR * totalBytes
                 ? 0
                 : totalBytes / Math.max(MIN_SHARE_COUNT, unfinishedCount);
         // Thousands of windows of MIN_WINDOW_BYTES would evict each other from the page cache before they are read.
         long minBytes = Math.min(MIN_WINDOW_BYTES, totalBytes / (unfinishedCount + 1));
-        int length = (int) Math.max(minBytes, Math.min(shareBytes, device.getTurnBytes()));
+        long targetBytes = Math.max(minBytes, Math.min(shareBytes, device.getTurnBytes()));
+        int length = (int) Math.min(targetBytes, Math.max(0, getFreeBytes()));
         int end = sequential || continuesExpiredWindow(segment, offset, minEnd)
                 ? Math.max(
                         minEnd, Math.min(offset + (length & -DiskStore.BLOCK_BYTES), findEvictedEnd(segment, offset)))
@@ -263,6 +337,7 @@ final class ReadAhead {
         window.unreadBytes = end - offset;
         unreadBytes += window.unreadBytes;
         unfinishedCount++;
+        addWindowRange(segment, window.range);
         dropper.keepRange(segment, window.range);
         queuesByDevice.computeIfAbsent(device, unused -> new ArrayDeque<>()).add(window);
         segment.windowEndBlocks.set(end / DiskStore.BLOCK_BYTES);
@@ -271,6 +346,31 @@ final class ReadAhead {
         }
         device.requestDispatch();
         return window;
+    }
+
+    private void addWindowRange(Segment segment, Range range) {
+        int bytes = addRange(windowRangesBySegment.computeIfAbsent(segment, unused -> new RangeSet()), range);
+        windowBytes += bytes;
+        addedBytesSinceTrim += bytes;
+    }
+
+    /** Returns the number of bytes that were not yet in {@code ranges}. */
+    private static int addRange(RangeSet ranges, Range range) {
+        int previousBytes = ranges.getByteCount();
+        if (!ranges.contains(range)) {
+            ranges.add(range);
+        }
+        return ranges.getByteCount() - previousBytes;
+    }
+
+    /** Returns the number of bytes that were removed from {@code ranges}. */
+    private static int removeRange(@Nullable RangeSet ranges, Range range) {
+        if (ranges == null) {
+            return 0;
+        }
+        int previousBytes = ranges.getByteCount();
+        ranges.remove(range);
+        return previousBytes - ranges.getByteCount();
     }
 
     /** The window's last read may have ended inside its last block, where the next one then starts. */
@@ -317,10 +417,7 @@ final class ReadAhead {
         if (retainedBytes + range.length() > limitBytes || segment.liveRanges.isEmpty()) {
             return false;
         }
-        RangeSet ranges = retainedRangesBySegment.computeIfAbsent(segment, unused -> new RangeSet());
-        retainedBytes -= ranges.getByteCount();
-        ranges.add(range);
-        retainedBytes += ranges.getByteCount();
+        retainedBytes += addRange(retainedRangesBySegment.computeIfAbsent(segment, unused -> new RangeSet()), range);
         return true;
     }
 

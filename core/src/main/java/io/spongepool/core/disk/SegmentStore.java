@@ -133,12 +133,16 @@ public final class SegmentStore implements DiskStore {
         }
         Callback<Payload> completion = Callback.of(
                 data -> {
+                    context.readAhead.finishRead(segment, range);
                     if (offset + length > slot.length() - BLOCK_BYTES) {
                         context.readAhead.finishSlot(segment, slot.toRange());
                     }
                     callback.onSuccess(data);
                 },
-                callback::onFailure);
+                failure -> {
+                    context.readAhead.finishRead(segment, range);
+                    callback.onFailure(failure);
+                });
         Runnable start = () -> {
             if (segment.volume.loads.isStalled()) {
                 rejectRead(address, segment.volume.loads.timeout, callback);
@@ -245,6 +249,16 @@ public final class SegmentStore implements DiskStore {
         if (context.getUnwrittenBytes() > writeBackThresholdBytes) {
             context.dispatchAllDevices();
         }
+    }
+
+    @Override
+    public void setReadAheadLimit(long bytes) {
+        context.readAhead.setHardLimit(bytes);
+    }
+
+    @Override
+    public long getReadAheadBytes() {
+        return context.readAhead.getCachedBytes();
     }
 
     @Override

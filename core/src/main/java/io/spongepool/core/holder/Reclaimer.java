@@ -29,6 +29,8 @@ public final class Reclaimer {
 
     private long lendLimitBytes = Long.MAX_VALUE;
     private boolean draining;
+    /** The highest pool limit since the node last held no copies. */
+    private long maxPoolLimitBytes;
 
     private long reclaimStartNanos = Durations.NEVER;
     private long lastRepeatNanos;
@@ -64,11 +66,12 @@ public final class Reclaimer {
         cleanCopies.shrinkTo(getAdmissionLimitBytes() - capacity.getLentMemory().getUsedBytes());
         capacity.getLentMemory().setLimit(getAdmissionLimitBytes());
         capacity.setSpareBytes(Math.max(0, getAdmissionLimitBytes() - capacity.getLentBytes()));
+        applyReadAheadLimit();
         boolean reclaiming = getUnreturnedBytes() > 0;
         if (reclaiming && reclaimStartNanos == Durations.NEVER) {
             reclaimStartNanos = context.getNanos();
             context.environment.eventLog().info("Reclaiming " + getUnreturnedBytes() + " bytes of lent memory");
-        } else if (!reclaiming && reclaimStartNanos != Durations.NEVER) {
+        } else if (!reclaiming && reclaimStartNanos != Durations.NEVER && !hasUndroppedExcess()) {
             context.environment
                     .eventLog()
                     .info("Reclaim finished in " + (context.getNanos() - reclaimStartNanos) / Durations.MILLISECOND
@@ -141,6 +144,28 @@ public final class Reclaimer {
         replay(record);
         context.appendRecord(record);
         applyLimits();
+    }
+
+    /**
+     * Bounds the read-ahead while a command or other processes have reclaimed the memory. A full lender's pool limit
+     * always varies a little, so only a fall by half, and by more than the bound, counts. See journal/wide-merges.md.
+     */
+    private void applyReadAheadLimit() {
+        long poolLimitBytes = capacity.getPoolLimitBytes();
+        long boundBytes = context.settings.getReadBufferBytes();
+        boolean holdsCopies = capacity.getLentBytes() + store.diskBytes.get() > 0;
+        maxPoolLimitBytes = holdsCopies ? Math.max(maxPoolLimitBytes, poolLimitBytes) : poolLimitBytes;
+        boolean reclaimed = draining
+                || lendLimitBytes <= poolLimitBytes
+                || maxPoolLimitBytes - poolLimitBytes > Math.max(poolLimitBytes, boundBytes);
+        context.environment.disk().setReadAheadLimit(reclaimed ? boundBytes : Long.MAX_VALUE);
+    }
+
+    /** Evicted pages stay cached if the disk has refused them, or until the kernel has dropped their large page. */
+    private boolean hasUndroppedExcess() {
+        return capacity.getLentMemory().getUsedBytes()
+                        + context.environment.disk().getUndroppedBytes()
+                > getAdmissionLimitBytes();
     }
 
     private long getMemoryLimitBytes() {

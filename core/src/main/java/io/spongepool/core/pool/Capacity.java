@@ -213,6 +213,7 @@ public final class Capacity {
     public void updateGauges() {
         context.metrics.set(Metric.METADATA_BYTES, context.metadata.getUsedBytes());
         context.metrics.set(Metric.METADATA_LIMIT_BYTES, context.metadata.getLimitBytes());
+        context.metrics.set(Metric.READ_AHEAD_BYTES, disk.getReadAheadBytes());
         context.metrics.set(Metric.POOL_LIMIT_BYTES, poolLimitBytes);
         context.metrics.set(Metric.LOCAL_MEMORY_BYTES, localMemory.getUsedBytes());
         context.metrics.set(Metric.LENT_BYTES, getLentBytes());

@@ -68,6 +68,12 @@ public interface DiskStore extends ChunkStore {
      */
     void setCacheLimits(long writeBackThresholdBytes, long readAheadBytes, long spareBytes);
 
+    /** Bounds {@link #getReadAheadBytes} beyond the unused pool memory. {@code Long.MAX_VALUE} removes the bound. */
+    void setReadAheadLimit(long bytes);
+
+    /** Returns the page cache that reads of evicted slots occupy, including the loads that are still queued. */
+    long getReadAheadBytes();
+
     /** Sets the bytes of tasks' own files in the directories, which count against the size cap. */
     void setExternalBytes(long bytes);
 

@@ -355,6 +355,62 @@ class DeviceSchedulerTest extends StoreTestBase {
         assertThat(disk.getCachedBytes()).isZero();
     }
 
+    @ParameterizedTest(name = "reads of {0} KiB, {1} ms between passes")
+    @CsvSource({"4, 15000", "100, 0"})
+    void keepsWindowsOfWideMergeWithinReadAheadLimit(int readKib, long pauseMillis) {
+        startStore(disk);
+        List<Long> addresses = writeEvictedSlots(1000, 1);
+        Collections.shuffle(addresses, new Random(1));
+        store.setCacheLimits(Long.MAX_VALUE, 300 * MIB, 0);
+        addresses.forEach(address -> readRangeAndWait(address, 0, readKib << 10));
+        clock.runForMillis(10_000);
+        assertThat(disk.getCachedBytes()).isGreaterThan(300 * MIB).isEqualTo(store.getReadAheadBytes());
+
+        store.setReadAheadLimit(16 * MIB);
+        clock.runForMillis(250);
+
+        for (int pass = 1; pass < 10; pass++) {
+            for (long address : addresses) {
+                readRangeAndWait(address, pass * (readKib << 10), readKib << 10);
+                assertThat(store.getReadAheadBytes()).isBetween(disk.getCachedBytes(), 16L * MIB);
+            }
+            clock.runForMillis(pauseMillis);
+        }
+        freeSlots(addresses);
+        clock.runForMillis(5000);
+        assertThat(store.getReadAheadBytes()).isZero();
+    }
+
+    @Test
+    void readsNarrowMergeOnlyOnceWithinReadAheadLimit() {
+        startStore(disk);
+        store.setCacheLimits(Long.MAX_VALUE, 4000L * MIB, 0);
+        store.setReadAheadLimit(128 * MIB);
+        List<Long> addresses = writeEvictedSlots(1000, 20);
+        addresses.sort(
+                Comparator.comparingInt(address -> DiskAddress.decode(address).offset()));
+
+        readInOrder(addresses.iterator());
+
+        assertThat(measureMillisUntil(() -> readCount == 1000)).isLessThan(13_000);
+        assertThat(disk.getTransferredBytes(false)).isEqualTo(1000L * MIB);
+    }
+
+    private void readRangeAndWait(long address, int offset, int length) {
+        int expectedCount = readCount + 1;
+        store.read(
+                address,
+                offset,
+                length,
+                Callback.of(
+                        data -> {
+                            data.release();
+                            readCount++;
+                        },
+                        failures::add));
+        measureMillisUntil(() -> readCount == expectedCount);
+    }
+
     @Test
     void countsAndDropsSharedPagesOfExpeditedEviction() {
         disk.largePageBytes = 256 << 10;

@@ -158,6 +158,16 @@ final class AuditedDiskStore implements DiskStore {
     }
 
     @Override
+    public void setReadAheadLimit(long bytes) {
+        store.setReadAheadLimit(bytes);
+    }
+
+    @Override
+    public long getReadAheadBytes() {
+        return store.getReadAheadBytes();
+    }
+
+    @Override
     public void setExternalBytes(long bytes) {
         store.setExternalBytes(bytes);
     }
