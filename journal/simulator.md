@@ -181,6 +181,6 @@ the memory returns and that no chunk is dropped, and here the node can do only o
 212fe11 exempted refused pages from the check if any owner lacked space. The review rejected that: with repair disabled it missed one of eight
 violations, and the seed no longer reached it. **The strict check is back, and the case remains**: the seed passes only because its events changed, and another can fail.
 The promise in the manual now states the exception. Rewriting verified pages in place after the disk recovers would narrow it. That was not built: a
-successful test write does not prove a recovery, and a dead disk would remain. The log still says "Reclaim finished" while such pages stay.
+successful test write does not prove a recovery, and a dead disk would remain. While such pages stay, `reclaim_elapsed_seconds` keeps counting, and the log does not say "Reclaim finished".
 
 The same 100,000 seeds passed after these fixes.

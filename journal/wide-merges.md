@@ -184,8 +184,29 @@ against 35.5, 35.6 and 34.6 s for 4967fce.
 The gain over local files is only 1.1x at 5,000 runs, against 2.3x at 1,000. The read buffer and the page cache together could hold about 65 KB
 for each run, which would be 13,000 seeks, and the merge needs about 35,000. A call still waits up to 32 s, because an awaited read does not overtake prefetches.
 
-**Open: a merge that keeps reading keeps read-ahead on a lender after a reclaim.** With 9,000 runs, each read every 15 s, two lenders of 1 GiB
+## Read-ahead after a reclaim
+
+**A merge that kept reading kept read-ahead on a lender after a reclaim.** With 9,000 runs, each read every 15 s, two lenders of 1 GiB
 cached 325 and 428 MiB after 122 s, and 209 and 595 in a second run. The pages are clean, and no metric counts them as lent. The guess was that windows
 from before the reclaim stay. 48c1d48 expired those at the age of 30 s. That worked on the scripted disk, but real lenders then cached 574 to 824 MiB in
 two runs, so it was reverted. Probably the new windows exceed the budget, which limits the length of each and not their sum. The runs of `peak` for
 that commit took 36 to 65 s, and 52 to 74 s for 4967fce, on a host that withheld CPU time. They show nothing.
+
+That guess was only part of the cause. The budget is twice the dirty limit, or 30% of the available memory, and a reclaim does not lower
+it. It also counted only unread bytes, allowed twice their sum, and gave minimum windows beyond that. Pages that were read stay until their slot or window ends.
+
+`ReadAhead` now counts every range from its window's creation to its release. After a reclaim, new windows fit into three quarters of
+`read-buffer.size`, and an excess is released, finished and long windows first. The last quarter is for requested ranges, which are always loaded. A window with a
+pending read is not released, because that read would cache its pages again.
+
+MiB by `fincore` on two real lenders, from 2 s after the reclaim, with 9,000 runs and a bound of 128 MiB. One run each:
+
+| Merge | Before the reclaim | Most after it | Most in `read_ahead_bytes` |
+|---|---|---|---|
+| A pass every 15 s, as above; 8 samples in 122 s | 925, 925 | 94, 81 | 99 |
+| A pass every second to the end; a sample every 3 s | 921, 928 | 98, 90; 0 at the end | 108 |
+| The same, with 25 and 402 MiB lent at the reclaim | 924, 876 | 96, 93; 0 at the end | 110 |
+
+The bound costs seeks. On the scripted disk, a merge of 20 runs takes under 10.6 s without it and 12.6 s with it. Dividing only half of the windows' part among the
+readers, so that each could have two, took 14.6 s. So the bound does not apply to a lender that is merely full, or to an owner without a pool,
+whose read-ahead replaces that of local files. A fall of the pool limit counts as a reclaim once it exceeds both half and the bound. Only the simulator tests that trigger.
