@@ -145,7 +145,7 @@ public final class SegmentStore implements DiskStore {
                 });
         Runnable start = () -> {
             if (segment.volume.loads.isStalled()) {
-                rejectRead(address, segment.volume.loads.timeout, callback);
+                rejectRead(address, segment.volume.loads.timeout, completion);
             } else {
                 readPinnedRange(address, range, completion);
             }

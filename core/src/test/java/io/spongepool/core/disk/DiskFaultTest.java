@@ -3,8 +3,11 @@ package io.spongepool.core.disk;
 import static io.spongepool.core.disk.ScriptedFiles.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -180,6 +183,22 @@ class DiskFaultTest extends StoreTestBase {
         assertThat(store.getAvailableBytes()).isGreaterThanOrEqualTo(availableBytes + 11 * MIB);
         readSlot(addresses.get(0), () -> {});
         measureMillisUntil(() -> readCount == 1);
+    }
+
+    @Test
+    void releasesWindowOfReadThatTimedOut() {
+        startStore(disk);
+        long address = writeEvictedSlots(4, 1).get(0);
+        List<Failure> readFailures = new ArrayList<>();
+        disk.blockCalls("load");
+
+        store.read(address, 0, MIB, Callback.of(Payload::release, readFailures::add));
+        clock.runForMillis(60_000);
+        disk.unblockCalls("load");
+        clock.runForMillis(120_000);
+
+        assertThat(readFailures).extracting(Failure::kind).containsExactly(Failure.Kind.TIMEOUT);
+        assertThat(store.getReadAheadBytes()).isZero();
     }
 
     @Test
