@@ -1,8 +1,10 @@
 package io.spongepool.systemtests.history;
 
+import io.spongepool.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,14 +33,24 @@ public final class FaultRecorder implements Callable<Integer> {
             description = "The lent bytes that a RECLAIM keeps.")
     long keepBytes;
 
+    @Option(
+            names = "--reclaim-socket",
+            description = "Also starts the RECLAIM at this socket, so that its 2 s do not include the start of a JVM.")
+    @Nullable
+    Path reclaimSocket;
+
     public static void main(String[] arguments) {
         ToolRunner.runTool(new FaultRecorder(), arguments);
     }
 
     @Override
     public Integer call() throws IOException {
-        try (HistoryWriter writer = new HistoryWriter(historyDirectory, "faults")) {
+        try (HistoryWriter writer = new HistoryWriter(historyDirectory, "faults");
+                AdminClient client = reclaimSocket == null ? null : AdminClient.open(reclaimSocket)) {
             writer.recordEvent(phase, operation, nodeIndex, actor, new Event.Extent(0, 0, keepBytes, 0), "");
+            if (client != null) {
+                client.setLendLimit(keepBytes);
+            }
         }
         return 0;
     }

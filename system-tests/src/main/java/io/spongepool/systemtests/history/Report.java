@@ -1,15 +1,15 @@
 package io.spongepool.systemtests.history;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The violations and measurements that the checks found. Thread-safe. */
 final class Report {
-    private static final int MAX_PRINTED_VIOLATIONS = 20;
+    private static final int MAX_PRINTED_VIOLATIONS_PER_RULE = 20;
 
     /** {@code EVIDENCE} means that the history is too incomplete or inconsistent to judge. */
     enum Rule {
@@ -53,9 +53,10 @@ final class Report {
     public synchronized String toString() {
         return (violations.isEmpty() ? "PASS " : "FAIL: " + violations.size() + " violations ")
                 + measurements
-                + violations.stream()
-                        .sorted(Comparator.comparing(Violation::rule))
-                        .limit(MAX_PRINTED_VIOLATIONS)
+                + Stream.of(Rule.values())
+                        .flatMap(rule -> violations.stream()
+                                .filter(violation -> violation.rule() == rule)
+                                .limit(MAX_PRINTED_VIOLATIONS_PER_RULE))
                         .map(violation -> "\n  " + violation.rule() + ": " + violation.message())
                         .collect(Collectors.joining());
     }
