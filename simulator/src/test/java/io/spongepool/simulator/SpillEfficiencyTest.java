@@ -7,6 +7,7 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.ReadMode;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.Tier;
 import io.spongepool.simulator.model.EventQueue;
@@ -29,6 +30,7 @@ class SpillEfficiencyTest {
     private static final long DISK_RATE = 15 << 20;
 
     private final EventQueue queue = new EventQueue(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(queue);
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<Failure> failures = new ArrayList<>();
 
@@ -116,8 +118,7 @@ class SpillEfficiencyTest {
         SimulatedClient client = startCluster();
         int fileBytes = 768 << 20;
         writeFiles(client, 1, fileBytes, CHUNK_BYTES);
-        nodes.get(5).faultyUntilNanos = queue.getNanos();
-        nodes.get(5).kill();
+        killHolder();
         long endNanos = queue.getNanos() + 30 * SECOND;
         for (int offset = 0; queue.getNanos() < endNanos; offset = (offset + CHUNK_BYTES) % fileBytes) {
             readChunk(client, 0, offset);
@@ -126,8 +127,55 @@ class SpillEfficiencyTest {
         assertThat(getOwnerMetric(Metric.DEGRADED_STRIPES)).isZero();
     }
 
+    @Test
+    void storesOnlyChunksThatReadsRebuildBeforeTheRepairDelay() {
+        SimulatedClient client = startCluster();
+        int fileBytes = 64 << 20;
+        writeFiles(client, 1, fileBytes, CHUNK_BYTES);
+        killHolder();
+        long endNanos = queue.getNanos() + 9 * SECOND;
+        for (int offset = 0; offset < fileBytes; offset += CHUNK_BYTES) {
+            readChunk(client, 0, offset % (fileBytes / 2));
+        }
+        queue.runFor(SECOND);
+        long repairedCount = getOwnerMetric(Metric.REPAIRED_CHUNKS_TOTAL);
+        assertThat(queue.getNanos()).isLessThan(endNanos);
+        assertThat(repairedCount).isPositive();
+        queue.runFor(endNanos - queue.getNanos());
+        assertThat(getOwnerMetric(Metric.REPAIRED_CHUNKS_TOTAL)).isEqualTo(repairedCount);
+        assertThat(getOwnerMetric(Metric.DEGRADED_STRIPES)).isPositive();
+    }
+
+    /** The buffers hold eight rebuilds of eight inputs each. */
+    @Test
+    void repairsLeaveTheBuffersOfOneRebuildToReads() {
+        writeFiles(startCluster(), 1, 64 << 20, CHUNK_BYTES);
+        SimulatedNode deadHolder = killHolder();
+        List<Runnable> withheldGets = new ArrayList<>();
+        network.interceptor = (receiver, message, delivery) -> {
+            if (message instanceof PeerMessage.Get && !receiver.equals(deadHolder)) {
+                withheldGets.add(delivery);
+            } else {
+                delivery.run();
+            }
+        };
+        assertThat(queue.runUntil(() -> !withheldGets.isEmpty(), 30 * SECOND)).isTrue();
+        queue.runFor(SECOND / 2);
+        assertThat(withheldGets).hasSizeBetween(6 * 8 + 1, 7 * 8);
+        network.interceptor = (receiver, message, delivery) -> delivery.run();
+        withheldGets.forEach(Runnable::run);
+        queue.runFor(3 * SECOND);
+        assertThat(getOwnerMetric(Metric.DEGRADED_STRIPES)).isZero();
+    }
+
+    private SimulatedNode killHolder() {
+        SimulatedNode holder = nodes.get(5);
+        holder.faultyUntilNanos = queue.getNanos();
+        holder.kill();
+        return holder;
+    }
+
     private SimulatedClient startCluster() {
-        SimulatedNetwork network = new SimulatedNetwork(queue);
         var settings = new NodeParameters(
                 List.of("n1"), CHUNK_BYTES, 8, 128, 48, true, Duration.ofSeconds(1), Long.MAX_VALUE, LINK_RATE);
         for (int index = 0; index < 12; index++) {

@@ -28,6 +28,11 @@ public final class ByteSemaphore {
         startWaiters();
     }
 
+    /** Returns the bytes that an operation can acquire without waiting. */
+    public long getFreeBytes() {
+        return waiters.isEmpty() ? Math.max(0, limitBytes - acquired.get()) : 0;
+    }
+
     public int getWaiterCount() {
         return waiters.size();
     }

@@ -78,6 +78,11 @@ public final class Rebuilder {
         return !siblings.isEmpty() && siblings.stream().noneMatch(this::isSuspect);
     }
 
+    /** Returns whether one more rebuild of a whole chunk leaves the buffers for that of a task's read. */
+    public boolean hasSpareBuffers() {
+        return buffers.getFreeBytes() >= 2L * context.settings.getStripeWidth() * context.settings.getChunkBytes();
+    }
+
     /** Keeps the borrowed {@code data} of a task's read if the rebuild of a sibling is expected to need it. */
     void offerRange(StoredRange range, Payload data) {
         Stripe stripe = range.chunk().getStripe();

@@ -68,9 +68,7 @@ public final class Repairer {
     }
 
     public void startRepairs() {
-        // Each repair also holds a whole stripe of rebuild buffers, of which tasks' reads need their share.
-        long limitBytes = Math.max(1, relocator.getBufferLimitBytes() / context.settings.getStripeWidth());
-        while (!queue.isEmpty() && creditBytes > 0 && repairBytes.get() < limitBytes) {
+        while (!queue.isEmpty() && creditBytes > 0 && hasBuffersForRepair()) {
             Chunk chunk = queue.remove();
             if (isRepairable(chunk) && relocator.relocateChunk(chunk, Move.Purpose.REPAIR, repairBytes)) {
                 creditBytes -= (long) chunk.getStoredLength()
@@ -79,10 +77,30 @@ public final class Repairer {
         }
     }
 
-    /** Stores a chunk that a task's read has rebuilt, which needs no further fetch. Borrows {@code data}. */
+    /**
+     * A repair holds a stripe of rebuild buffers while it fetches. Repairs are guaranteed half of those, and also use
+     * the ones that tasks' reads leave free.
+     */
+    private boolean hasBuffersForRepair() {
+        long limitBytes = relocator.getBufferLimitBytes();
+        return repairBytes.get() < Math.max(1, limitBytes / context.settings.getStripeWidth())
+                || (getBufferedBytes() < limitBytes / 2 && rebuilder.hasSpareBuffers());
+    }
+
+    private long getBufferedBytes() {
+        return repairBytes.get() + readRepairBytes.get();
+    }
+
+    /**
+     * Stores a chunk that a task's read has rebuilt. That needs no further fetch, so it does not wait for the repair
+     * delay. Borrows {@code data}.
+     */
     public void onRangeRead(StoredRange range, Payload data) {
         Chunk chunk = range.chunk();
-        if (range.isWholeChunk() && needsRepair(chunk) && readRepairBytes.get() < relocator.getBufferLimitBytes()) {
+        boolean missing = chunk.isDamaged()
+                || (chunk.getLocation() instanceof Location.Remote remote
+                        && holders.getOrCreate(remote.holder()).isUnreachable());
+        if (range.isWholeChunk() && missing && getBufferedBytes() < relocator.getBufferLimitBytes()) {
             relocator.relocateChunk(
                     chunk,
                     Move.Purpose.REPAIR,
