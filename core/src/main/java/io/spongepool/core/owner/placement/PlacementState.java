@@ -80,7 +80,10 @@ public final class PlacementState {
                 && session.isWithinQuota(context.settings, requiredBytes);
         boolean hasSpace = capacity.getDiskFreeBytes() >= requiredBytes;
         long burstBytes = disk.isContended() && !small ? queue.getIdleDiskBurstBytes() : queue.getBurstBytes(true);
-        if (hasSpace && hasMemory && burstBytes >= requiredBytes) {
+        Availability local = getLocalAvailability(hasSpace);
+        // Copies that the kernel throttles would occupy all of staging, and leave none for stripes.
+        boolean throttled = local == Availability.BACKED_UP && capacity.isBudgetOvercommitted();
+        if (hasSpace && hasMemory && burstBytes >= requiredBytes && !throttled) {
             // This costs nothing, so a small spill opens no connection.
             return new Decision(Action.LOCAL, 0, true);
         }
@@ -91,8 +94,6 @@ public final class PlacementState {
                 session.isWithinQuota(
                         context.settings,
                         2L * slotBytes + session.getFlushingBytes().get()));
-        Availability local = getLocalAvailability(hasSpace);
-
         Action action = PlacementPlanner.planNextChunks(new PlacementPlanner.Snapshot(
                 new PlacementPlanner.Path(local, hasMemory, disk.isContended(), disk.getWriteBytesPerSecond()),
                 new PlacementPlanner.Path(
