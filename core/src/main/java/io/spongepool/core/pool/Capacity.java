@@ -141,11 +141,6 @@ public final class Capacity {
         return Math.min(unwrittenBytes, Math.min(getGrantableDiskBytes(TASK_SPACE_DIVISOR), memoryBytes));
     }
 
-    /** Returns whether tasks' own files and the node's writes together exceed the budget, so that the kernel may throttle both. */
-    public boolean isBudgetOvercommitted() {
-        return taskBytes.unwrittenBytes() > 0 && budget.getTaskRoomBytes() < 0;
-    }
-
     /** Returns the disk space that tasks may add to their own files, if those get the free space over {@code divisor}. */
     public long getGrantableDiskBytes(int divisor) {
         // Samples of the free space lag behind tasks' writes, so their files are subtracted again.

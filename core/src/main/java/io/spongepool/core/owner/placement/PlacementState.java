@@ -80,10 +80,7 @@ public final class PlacementState {
                 && session.isWithinQuota(context.settings, requiredBytes);
         boolean hasSpace = capacity.getDiskFreeBytes() >= requiredBytes;
         long burstBytes = disk.isContended() && !small ? queue.getIdleDiskBurstBytes() : queue.getBurstBytes(true);
-        Availability local = getLocalAvailability(hasSpace);
-        // Copies that the kernel throttles would occupy all of staging, and leave none for stripes.
-        boolean throttled = local == Availability.BACKED_UP && capacity.isBudgetOvercommitted();
-        if (hasSpace && hasMemory && burstBytes >= requiredBytes && !throttled) {
+        if (hasSpace && hasMemory && burstBytes >= requiredBytes) {
             // This costs nothing, so a small spill opens no connection.
             return new Decision(Action.LOCAL, 0, true);
         }
@@ -94,6 +91,8 @@ public final class PlacementState {
                 session.isWithinQuota(
                         context.settings,
                         2L * slotBytes + session.getFlushingBytes().get()));
+        Availability local = getLocalAvailability(hasSpace);
+
         Action action = PlacementPlanner.planNextChunks(new PlacementPlanner.Snapshot(
                 new PlacementPlanner.Path(local, hasMemory, disk.isContended(), disk.getWriteBytesPerSecond()),
                 new PlacementPlanner.Path(
