@@ -8,12 +8,15 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Tests a disk by writing to an unlinked file. See journal/disk-store.md. */
 final class DiskProbes {
     private static final int BUFFER_BYTES = 64 << 10;
-    private static final int WRITE_BYTES = 1 << 20;
+    private static final int MIN_WRITE_BYTES = 1 << 20;
+    private static final int MAX_WRITE_BYTES = 8 << 20;
+    private static final long MIN_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long MAX_TOTAL_BYTES = 256 << 20;
 
     /** Excludes what a throttle's burst allowance or the drive's cache absorbs. */
@@ -24,31 +27,55 @@ final class DiskProbes {
     /** The kernel keeps a page to which it has a transient reference. */
     private static final int MAX_DROP_ATTEMPT_COUNT = 3;
 
+    interface DirectWriter {
+        /** Blocks until the device has the range. */
+        void writeRange(long offset, int length) throws IOException;
+    }
+
     private DiskProbes() {}
 
     /** Returns the rate of direct writes to a file of up to {@code maxFileBytes}, which is at least 1 MiB. */
     static long measureWriteRate(DiskDirectory directory, long maxFileBytes) throws IOException {
         ByteBuffer buffer = createRandomBuffer(BUFFER_BYTES);
         try (NativeFile file = directory.openTemporaryFile()) {
-            long startNanos = System.nanoTime();
-            long nowNanos = startNanos;
-            long sampleStartNanos = startNanos;
-            long sampleStartBytes = 0;
-            long bytes = 0;
-            for (; bytes < MAX_TOTAL_BYTES && nowNanos - startNanos < DURATION_NANOS; bytes += WRITE_BYTES) {
-                if (sampleStartBytes == 0 && nowNanos - startNanos >= WARM_UP_NANOS && bytes < MAX_TOTAL_BYTES / 2) {
-                    sampleStartNanos = nowNanos;
-                    sampleStartBytes = bytes;
-                }
-                file.writeDirectly(
-                        Stream.generate(buffer::duplicate)
-                                .limit(WRITE_BYTES / BUFFER_BYTES)
-                                .toList(),
-                        bytes % (maxFileBytes & -WRITE_BYTES));
-                nowNanos = System.nanoTime();
-            }
-            return (long) ((bytes - sampleStartBytes) * 1e9 / Math.max(1, nowNanos - sampleStartNanos));
+            DirectWriter writer = (offset, length) -> file.writeDirectly(
+                    Stream.generate(buffer::duplicate)
+                            .limit(length / BUFFER_BYTES)
+                            .toList(),
+                    offset);
+            return measureWriteRate(writer, System::nanoTime, maxFileBytes);
         }
+    }
+
+    /**
+     * The device is idle between two writes, for milliseconds if the cores are busy, so short writes double in length.
+     * A quantile of their durations would overestimate a throttled device, which delays only a few of them.
+     */
+    static long measureWriteRate(DirectWriter writer, LongSupplier clock, long maxFileBytes) throws IOException {
+        long startNanos = clock.getAsLong();
+        long nowNanos = startNanos;
+        long sampleStartNanos = startNanos;
+        long sampleStartBytes = 0;
+        long bytes = 0;
+        long offset = 0;
+        int length = MIN_WRITE_BYTES;
+        while (bytes + length <= MAX_TOTAL_BYTES && nowNanos - startNanos < DURATION_NANOS) {
+            if (sampleStartBytes == 0 && nowNanos - startNanos >= WARM_UP_NANOS && bytes < MAX_TOTAL_BYTES / 2) {
+                sampleStartNanos = nowNanos;
+                sampleStartBytes = bytes;
+            }
+            offset = offset + length > maxFileBytes ? 0 : offset;
+            long writeStartNanos = nowNanos;
+            writer.writeRange(offset, length);
+            nowNanos = clock.getAsLong();
+            bytes += length;
+            offset += length;
+            if (nowNanos - writeStartNanos < MIN_WRITE_NANOS
+                    && 2L * length <= Math.min(MAX_WRITE_BYTES, maxFileBytes)) {
+                length *= 2;
+            }
+        }
+        return (long) ((bytes - sampleStartBytes) * 1e9 / Math.max(1, nowNanos - sampleStartNanos));
     }
 
     /**
