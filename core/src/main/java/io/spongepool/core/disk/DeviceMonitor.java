@@ -14,6 +14,12 @@ final class DeviceMonitor {
     private static final long MAX_RATE_AGE_NANOS = 600 * Durations.SECOND;
     private static final int SMOOTHING_SAMPLE_COUNT = 5;
 
+    /** An estimate below this fraction of {@link #confirmedBytesPerSecond} may be the result of busy cores. */
+    private static final double CONFIRMED_FRACTION = 0.75;
+
+    private static final long MIN_PROBE_INTERVAL_NANOS = 15 * Durations.SECOND;
+    private static final long MIN_IDLE_NANOS = 2 * Durations.SECOND;
+
     /** Shorter turns measure the device's latency and not its bandwidth. */
     private static final long MIN_MEAN_TURN_BYTES = 512 << 10;
 
@@ -75,6 +81,11 @@ final class DeviceMonitor {
     private long totalBytesPerSecond;
     private int rateSampleCount;
     private long lastRateNanos;
+    /** The estimate after the last probe, if that probe did not raise it substantially. */
+    private long confirmedBytesPerSecond = Long.MAX_VALUE;
+
+    private long lastProbeNanos;
+    private long lastUseNanos;
 
     long getBytesPerSecond() {
         return bytesPerSecond;
@@ -119,8 +130,34 @@ final class DeviceMonitor {
         delayed = true;
     }
 
-    /** A disk that was once slow is avoided, so only another probe would notice its recovery. */
+    /**
+     * A disk with a low estimate is avoided, so only a probe can correct it. Busy cores lower any measurement, so an
+     * unconfirmed estimate is checked once the device is idle. See journal/disk-scheduler.md.
+     */
     boolean needsProbe(long nowNanos) {
+        return isRateStale(nowNanos)
+                || (bytesPerSecond < CONFIRMED_FRACTION * confirmedBytesPerSecond
+                        && nowNanos - lastProbeNanos >= MIN_PROBE_INTERVAL_NANOS
+                        && nowNanos - lastUseNanos >= MIN_IDLE_NANOS);
+    }
+
+    /** {@code probeBytesPerSecond} is 0 after a failure. It replaces a recent estimate only if it is higher. */
+    void addProbeResult(long nowNanos, long probeBytesPerSecond) {
+        lastProbeNanos = nowNanos;
+        if (probeBytesPerSecond == 0) {
+            return;
+        }
+        boolean confirmed = rateSampleCount > 0 && bytesPerSecond >= CONFIRMED_FRACTION * probeBytesPerSecond;
+        if (!isRateStale(nowNanos) && probeBytesPerSecond > bytesPerSecond) {
+            discardSamples();
+        }
+        if (isRateStale(nowNanos)) {
+            addRateSample(nowNanos, (double) probeBytesPerSecond);
+        }
+        confirmedBytesPerSecond = confirmed ? bytesPerSecond : Long.MAX_VALUE;
+    }
+
+    private boolean isRateStale(long nowNanos) {
         return rateSampleCount == 0 || nowNanos - lastRateNanos > MAX_RATE_AGE_NANOS;
     }
 
@@ -180,6 +217,9 @@ final class DeviceMonitor {
                                 totals.writtenBytes + submittedReadBytes,
                                 totals.writtenBytes + totalCompletedReadBytes),
                         assumedBytesPerSecond);
+        if (unwrittenBytes + completedWriteBytes + completedReadBytes > 0 || shared || contended || hasForeignSyncs()) {
+            lastUseNanos = nowNanos;
+        }
         updateRate(
                 !probed && !delayed && totals.busyNanos - sampledBusyNanos >= intervalNanos / 10 * 9,
                 totals.writtenBytes + totals.readBytes > previousBytes);
@@ -191,8 +231,8 @@ final class DeviceMonitor {
         delayed = false;
     }
 
-    void addRateSample(long nowNanos, double sampleBytesPerSecond) {
-        rateSampleCount = Math.min(rateSampleCount + 1, needsProbe(nowNanos) ? 2 : SMOOTHING_SAMPLE_COUNT);
+    private void addRateSample(long nowNanos, double sampleBytesPerSecond) {
+        rateSampleCount = Math.min(rateSampleCount + 1, isRateStale(nowNanos) ? 2 : SMOOTHING_SAMPLE_COUNT);
         lastRateNanos = nowNanos;
         lastSampleBytesPerSecond = sampleBytesPerSecond;
         // Unlike an arithmetic mean, a geometric one soon corrects an estimate that is many times too high.

@@ -144,9 +144,7 @@ final class DeviceScheduler {
     void finishProbe(long bytesPerSecond) {
         probing = false;
         monitor.recordProbe();
-        if (bytesPerSecond > 0) {
-            monitor.addRateSample(context.getNanos(), (double) bytesPerSecond);
-        }
+        monitor.addProbeResult(context.getNanos(), bytesPerSecond);
         requestDispatch();
     }
 

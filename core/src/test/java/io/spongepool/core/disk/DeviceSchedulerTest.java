@@ -274,6 +274,51 @@ class DeviceSchedulerTest extends StoreTestBase {
     }
 
     @Test
+    void replacesLowInitialProbeAndStopsOnceRateIsConfirmed() {
+        disk.bytesPerSecond = 20 * MIB;
+        startStore(disk);
+        disk.bytesPerSecond = 100 * MIB;
+
+        assertThat(measureMillisUntil(() -> store.getWriteBytesPerSecond() == 100 * MIB))
+                .isLessThan(18_000);
+
+        disk.bytesPerSecond = 20 * MIB;
+        clock.runForMillis(500_000);
+        assertThat(store.getWriteBytesPerSecond())
+                .as("after a lower third probe")
+                .isEqualTo(100 * MIB);
+        assertThat(disk.probeCount).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 100})
+    void probesIdleDiskOnceAfterEstimateHasFallen(long finalRateMib) {
+        startStore(disk);
+        clock.runForMillis(60_000);
+        disk.bytesPerSecond = 20 * MIB;
+        evictSlots(writeSlots(400, MIB, 1), false);
+        measureMillisUntil(() -> evictionCount == 400);
+        assertThat(store.getWriteBytesPerSecond() / MIB).isBetween(19L, 21L);
+        assertThat(disk.probeCount).isEqualTo(2);
+
+        disk.bytesPerSecond = finalRateMib * MIB;
+        clock.runForMillis(3000);
+
+        assertThat(store.getWriteBytesPerSecond() / MIB).isBetween(finalRateMib, finalRateMib + 1);
+        assertThat(disk.probeCount).isEqualTo(3);
+    }
+
+    @Test
+    void postponesSecondProbeWhileAnotherJobUsesDisk() {
+        startStore(disk);
+        disk.startForeignReader(MIB);
+
+        clock.runForMillis(100_000);
+
+        assertThat(disk.probeCount).isEqualTo(1);
+    }
+
+    @Test
     void ignoresBurstsSmallWritesAndReadsForRate() {
         startStore(disk);
         List<Long> addresses = writeEvictedSlots(20, 1);

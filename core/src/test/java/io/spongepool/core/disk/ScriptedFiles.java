@@ -73,6 +73,7 @@ public final class ScriptedFiles implements SegmentFiles {
     int largePageBytes = DiskStore.BLOCK_BYTES;
     public int flushesPerSecond;
     int payloadCount;
+    int probeCount;
     long activatedBytes;
     long maxQueueNanos;
 
@@ -186,6 +187,7 @@ public final class ScriptedFiles implements SegmentFiles {
 
     @Override
     public void measureWriteRate(long maxFileBytes, Callback<Long> callback) {
+        probeCount++;
         runCall("measureWriteRate", callback, () -> bytesPerSecond);
     }
 
