@@ -2,6 +2,7 @@ package io.spongepool.core.disk;
 
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.SegmentFiles.Counters;
+import io.spongepool.core.port.SegmentFiles.ProbeResult;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the rate that a device gives the node, and what other jobs do on it, from the kernel's counters. */
@@ -81,7 +82,7 @@ final class DeviceMonitor {
     private long totalBytesPerSecond;
     private int rateSampleCount;
     private long lastRateNanos;
-    /** The estimate after the last probe, if that probe did not raise it substantially. */
+    /** The estimate after the last probe, if that probe was steady or did not raise it substantially. */
     private long confirmedBytesPerSecond = Long.MAX_VALUE;
 
     private long lastProbeNanos;
@@ -141,13 +142,15 @@ final class DeviceMonitor {
                         && nowNanos - lastUseNanos >= MIN_IDLE_NANOS);
     }
 
-    /** {@code probeBytesPerSecond} is 0 after a failure. It replaces a recent estimate only if it is higher. */
-    void addProbeResult(long nowNanos, long probeBytesPerSecond) {
+    /** {@code result} is null after a failure. It replaces a recent estimate only if it is higher. */
+    void addProbeResult(long nowNanos, @Nullable ProbeResult result) {
         lastProbeNanos = nowNanos;
-        if (probeBytesPerSecond == 0) {
+        if (result == null) {
             return;
         }
-        boolean confirmed = rateSampleCount > 0 && bytesPerSecond >= CONFIRMED_FRACTION * probeBytesPerSecond;
+        long probeBytesPerSecond = result.bytesPerSecond();
+        boolean confirmed =
+                result.steady() || (rateSampleCount > 0 && bytesPerSecond >= CONFIRMED_FRACTION * probeBytesPerSecond);
         if (!isRateStale(nowNanos) && probeBytesPerSecond > bytesPerSecond) {
             discardSamples();
         }

@@ -140,11 +140,11 @@ final class DeviceScheduler {
         return true;
     }
 
-    /** {@code bytesPerSecond} is 0 after a failure. */
-    void finishProbe(long bytesPerSecond) {
+    /** {@code result} is null after a failure. */
+    void finishProbe(SegmentFiles.@Nullable ProbeResult result) {
         probing = false;
         monitor.recordProbe();
-        monitor.addProbeResult(context.getNanos(), bytesPerSecond);
+        monitor.addProbeResult(context.getNanos(), result);
         requestDispatch();
     }
 

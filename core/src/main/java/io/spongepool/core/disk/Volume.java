@@ -177,11 +177,11 @@ final class Volume {
                     device.addSample(sample);
                     long probeBytes = Math.min(space.getAvailableBytes() / 4, context.writer.getUnoccupiedBytes());
                     if (isHealthy() && device.tryStartProbe(probeBytes)) {
-                        this.<Long>runCheck(
+                        this.<SegmentFiles.ProbeResult>runCheck(
                                 callback -> files.measureWriteRate(probeBytes, callback),
                                 device::finishProbe,
                                 failure -> {
-                                    device.finishProbe(0);
+                                    device.finishProbe(null);
                                     recordTestWriteFailure(failure);
                                 });
                     }

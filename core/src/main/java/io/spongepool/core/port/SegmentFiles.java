@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * or memory, and otherwise {@code UNAVAILABLE}, as for a missing file or a device error.
  */
 public interface SegmentFiles {
+    /** {@code steady} is whether the probe's writes had nearly equal rates, which shows that busy cores did not delay it. */
+    record ProbeResult(long bytesPerSecond, boolean steady) {}
+
     /**
      * A locked directory.
      *
@@ -84,8 +87,8 @@ public interface SegmentFiles {
     /** Writes one block of a temporary file to the device. Any error of the device is {@code UNAVAILABLE}. */
     void writeTestBlock(Callback<Boolean> callback);
 
-    /** Writes a temporary file of up to {@code maxFileBytes} for under a second. The result is in bytes per second. */
-    void measureWriteRate(long maxFileBytes, Callback<Long> callback);
+    /** Writes a temporary file of up to {@code maxFileBytes} for under a second. */
+    void measureWriteRate(long maxFileBytes, Callback<ProbeResult> callback);
 
     /**
      * Copies {@code slots} to consecutive dirty pages, each padded to {@link DiskStore#getSlotBytes}, and releases them.

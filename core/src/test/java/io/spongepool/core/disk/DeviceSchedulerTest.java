@@ -309,6 +309,16 @@ class DeviceSchedulerTest extends StoreTestBase {
     }
 
     @Test
+    void doesNotRepeatSteadyProbe() {
+        disk.steadyProbes = true;
+        startStore(disk);
+
+        clock.runForMillis(500_000);
+
+        assertThat(disk.probeCount).isEqualTo(1);
+    }
+
+    @Test
     void postponesSecondProbeWhileAnotherJobUsesDisk() {
         startStore(disk);
         disk.startForeignReader(MIB);

@@ -69,6 +69,7 @@ public final class ScriptedFiles implements SegmentFiles {
     boolean discards;
 
     boolean spaceLags;
+    boolean steadyProbes;
     boolean listable = true;
     int largePageBytes = DiskStore.BLOCK_BYTES;
     public int flushesPerSecond;
@@ -186,9 +187,9 @@ public final class ScriptedFiles implements SegmentFiles {
     }
 
     @Override
-    public void measureWriteRate(long maxFileBytes, Callback<Long> callback) {
+    public void measureWriteRate(long maxFileBytes, Callback<ProbeResult> callback) {
         probeCount++;
-        runCall("measureWriteRate", callback, () -> bytesPerSecond);
+        runCall("measureWriteRate", callback, () -> new ProbeResult(bytesPerSecond, steadyProbes));
     }
 
     @Override

@@ -148,8 +148,11 @@ public final class SimulatedDisk implements SegmentFiles {
     }
 
     @Override
-    public void measureWriteRate(long maxFileBytes, Callback<Long> callback) {
-        runDeviceCall(callback, reply -> reply.onSuccess(Math.max(1, device.bytesPerSecond / device.slowdownFactor)));
+    public void measureWriteRate(long maxFileBytes, Callback<ProbeResult> callback) {
+        runDeviceCall(
+                callback,
+                reply -> reply.onSuccess(
+                        new ProbeResult(Math.max(1, device.bytesPerSecond / device.slowdownFactor), true)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.spongepool.node.storage.disk;
 
+import io.spongepool.core.port.SegmentFiles.ProbeResult;
 import io.spongepool.node.os.ErrnoException;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
@@ -24,6 +25,11 @@ final class DiskProbes {
 
     private static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
 
+    /** A probe is steady if it has this many writes, and its rate is this fraction of its fastest write's. */
+    private static final int MIN_STEADY_WRITE_COUNT = 8;
+
+    private static final double MIN_STEADY_FRACTION = 0.9;
+
     /** The kernel keeps a page to which it has a transient reference. */
     private static final int MAX_DROP_ATTEMPT_COUNT = 3;
 
@@ -35,7 +41,7 @@ final class DiskProbes {
     private DiskProbes() {}
 
     /** Returns the rate of direct writes to a file of up to {@code maxFileBytes}, which is at least 1 MiB. */
-    static long measureWriteRate(DiskDirectory directory, long maxFileBytes) throws IOException {
+    static ProbeResult measureWriteRate(DiskDirectory directory, long maxFileBytes) throws IOException {
         ByteBuffer buffer = createRandomBuffer(BUFFER_BYTES);
         try (NativeFile file = directory.openTemporaryFile()) {
             DirectWriter writer = (offset, length) -> file.writeDirectly(
@@ -51,7 +57,7 @@ final class DiskProbes {
      * The device is idle between two writes, for milliseconds if the cores are busy, so short writes double in length.
      * A quantile of their durations would overestimate a throttled device, which delays only a few of them.
      */
-    static long measureWriteRate(DirectWriter writer, LongSupplier clock, long maxFileBytes) throws IOException {
+    static ProbeResult measureWriteRate(DirectWriter writer, LongSupplier clock, long maxFileBytes) throws IOException {
         long startNanos = clock.getAsLong();
         long nowNanos = startNanos;
         long sampleStartNanos = startNanos;
@@ -59,6 +65,8 @@ final class DiskProbes {
         long bytes = 0;
         long offset = 0;
         int length = MIN_WRITE_BYTES;
+        int writeCount = 0;
+        double maxBytesPerSecond = 0;
         while (bytes + length <= MAX_TOTAL_BYTES && nowNanos - startNanos < DURATION_NANOS) {
             if (sampleStartBytes == 0 && nowNanos - startNanos >= WARM_UP_NANOS && bytes < MAX_TOTAL_BYTES / 2) {
                 sampleStartNanos = nowNanos;
@@ -70,12 +78,17 @@ final class DiskProbes {
             nowNanos = clock.getAsLong();
             bytes += length;
             offset += length;
+            writeCount++;
+            maxBytesPerSecond = Math.max(maxBytesPerSecond, length * 1e9 / Math.max(1, nowNanos - writeStartNanos));
             if (nowNanos - writeStartNanos < MIN_WRITE_NANOS
                     && 2L * length <= Math.min(MAX_WRITE_BYTES, maxFileBytes)) {
                 length *= 2;
             }
         }
-        return (long) ((bytes - sampleStartBytes) * 1e9 / Math.max(1, nowNanos - sampleStartNanos));
+        double bytesPerSecond = (bytes - sampleStartBytes) * 1e9 / Math.max(1, nowNanos - sampleStartNanos);
+        return new ProbeResult(
+                (long) bytesPerSecond,
+                writeCount >= MIN_STEADY_WRITE_COUNT && bytesPerSecond >= MIN_STEADY_FRACTION * maxBytesPerSecond);
     }
 
     /**

@@ -145,7 +145,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     }
 
     @Override
-    public void measureWriteRate(long maxFileBytes, Callback<Long> callback) {
+    public void measureWriteRate(long maxFileBytes, Callback<ProbeResult> callback) {
         startCall(checker, () -> DiskProbes.measureWriteRate(directory, maxFileBytes), callback);
     }
 

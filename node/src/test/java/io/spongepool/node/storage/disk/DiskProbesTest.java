@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.node.storage.disk.DiskProbes.DirectWriter;
 import java.io.IOException;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +28,19 @@ class DiskProbesTest {
 
         assertThat(measureRate(writer, Long.MAX_VALUE) / MIB).isBetween(minRateMib, rateMib);
         assertThat(nowNanos).isLessThan(950 * MILLISECOND);
+    }
+
+    @ParameterizedTest(name = "{0} MiB/s, delays of up to {1} ms")
+    @CsvSource({"200, 0, true", "200, 40, false", "1, 0, false"})
+    void reportsSteadyOnlyForManyWritesOfEqualRate(long rateMib, long maxDelayMillis, boolean expectedSteady)
+            throws IOException {
+        Random random = new Random(1);
+        DirectWriter writer = (offset, length) ->
+                nowNanos += getTransferNanos(length, rateMib * MIB) + random.nextLong(maxDelayMillis + 1) * MILLISECOND;
+
+        assertThat(DiskProbes.measureWriteRate(writer, () -> nowNanos, Long.MAX_VALUE)
+                        .steady())
+                .isEqualTo(expectedSteady);
     }
 
     @Test
@@ -60,6 +74,6 @@ class DiskProbesTest {
     }
 
     private long measureRate(DirectWriter writer, long maxFileBytes) throws IOException {
-        return DiskProbes.measureWriteRate(writer, () -> nowNanos, maxFileBytes);
+        return DiskProbes.measureWriteRate(writer, () -> nowNanos, maxFileBytes).bytesPerSecond();
     }
 }
