@@ -89,7 +89,7 @@ once at its start, while 50 JVMs and the emulated disks compete for the cores, a
 | `200MiB/s` | 5.9, 5.3 | 4.8, 4.8 | 0.18, 0.18 |
 
 The published figure stays that of the default. A second probe soon after the start was not built: it would stop the writes of early tasks
-for most of a second, and the testbed's warm-up loads the cores too.
+for most of a second, and the testbed's warm-up loads the cores too. It was [built later](disk-scheduler.md#the-measured-rate-on-busy-cores), for idle disks.
 
 `reclaim-small`, variant `all-busy`, took 37.3 s at 96cab34, with a longest call of 45 s. Exclusive write-backs for all urgent extents were
 tried against the spread of that time, and not kept: 26.5 and 47.8 s, with calls of 28 and 55 s.

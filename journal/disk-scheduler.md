@@ -272,3 +272,41 @@ last merge takes 7 s, of which the link needs 6.3.
   without a journal. Those disks do not seek, and the earlier 102 s were not reproduced with the old code.
 - Without `MemAvailable`, the available memory was read as 0. The other fallbacks for Linux 3.10 worked in `OldKernelTest`. No native
   library needs a symbol newer than glibc 2.17.
+
+## The measured rate on busy cores
+
+In `fast-disk`, owners took disks of 202 MiB/s for slower than their link of 119. A log of every measurement showed two causes:
+
+- The probe's writes of 1 MiB took 5.5 to 47 ms while the nodes started, because the device idles whenever a thread waits for a core.
+- Saturated seconds on busy cores gave samples of 11 to 18 MiB/s, which lowered estimates to between 28 and 43. The first guess had blamed the probe alone.
+
+Steps are cumulative. Each ran alternately with 32d124a on one VM, whose speed varied widely. Both builds logged their measurements.
+
+| Step | Estimates after the probes (MiB/s) | Slowest tasks (s) | 32d124a |
+|---|---|---|---|
+| Before | 62 to 171 | | |
+| Writes double up to 8 MiB while they take under 40 ms | 95 to 194 | 5.6, 7.4, 4.4 | 5.0, 11.9, 4.0 |
+| An idle disk is probed again, until a probe does not raise the estimate by a third, and whenever the estimate has fallen by a quarter | 128 to 199 | 4.8, 4.3, 4.3, 5.1 | 5.1, 4.7, 5.3, 4.8 |
+| **A probe within 10% of its fastest write needs no confirmation** | 169 to 199; 102 to 169 in the third run | 4.8, 4.8, 5.7 | 9.4, 8.5, 4.5 |
+
+A repeat needs 2 s of idle time and 15 s since the last probe, and only raises the estimate. **Two disturbed probes can still confirm
+each other**, as in that third run. The scenario was not run at full size.
+
+A quantile of the writes' durations was not built, since a blkio throttle delays only a few writes. Long writes can overestimate such a throttle by
+one of the seven periods measured. Real throttles of 15, 40, 70 and 150 MiB/s gave 15.2, 40.0, 70.0 and 159.2.
+
+The last step saves a probe on quiet hosts, but a test prompted it. The second probe shifted the simulator's random numbers, and
+`LenderBalanceTest.spreadsLargeSpillOverLargerPools` failed with 4.27 against its limit of 4.15. Simulated probes are steady, so it passes again, unchanged.
+**That test depends on its seed:** seeds 1 to 10 give 4.00 to 4.27 without the second probe (four fail), and 3.95 to 4.27 with it (five fail).
+
+Other scenarios, alternately, in seconds:
+
+| | 32d124a | After |
+|---|---|---|
+| `peak`, second step, on a noisy VM | 37.3, 40.0, 44.0 | 46.5, 35.8, 33.1 |
+| The same on the first VM | 32.7 | 33.4, 32.8 |
+| `peak`, last step | 35.7, 33.6 | 35.3, 33.7 |
+| `wide-merge` without lenders, 1,000 runs, second step | 75.6, 74.4, 77.4 | 77.4, 78.7, 79.9 |
+
+**The merge is 2 to 6% slower, with 4 to 9% more seeks.** The cause was not isolated. A higher estimate makes the first windows longer, and the build also had the
+[new accounting of windows](wide-merges.md#read-ahead-after-a-reclaim), whose bound should not apply there.

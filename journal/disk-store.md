@@ -86,6 +86,6 @@ The test write shows whether
 | A failed write-back | For the next 10 minutes and 1 GiB, a write counts only once it is on the device. A full thin volume can pass a test write |
 | Blocked I/O | When no write has completed for 30 s, the pending writes fail; the same holds separately for reads. Their buffers and ranges stay allocated until the system calls return, and the test writes start only then. A pause of the node counts as 1 s |
 | Space | Near a limit, segments are closed early, because XFS allocates ahead in open ones. On btrfs and ZFS, which report written bytes as free until a commit, the last 70 s of writes do not count as a rise in free space |
-| Write rate | Unless `disk.write-rate` is set, a probe of at most 0.85 s or 256 MiB measures each disk after start-up. Each second of saturated writes, the kernel's included, refines the estimate. The probe repeats after 10 minutes without one |
+| Write rate | Unless `disk.write-rate` is set, a probe of at most 0.85 s or 256 MiB measures each disk after start-up. Each second of saturated writes, the kernel's included, refines the estimate. The probe repeats after 10 minutes without one, and [sooner](disk-scheduler.md#the-measured-rate-on-busy-cores) on an idle disk whose estimate is unconfirmed |
 | Other jobs | A disk is contended once they use 25% of its time or of its write rate, until they use under 10%. The node's disks count as contended when half of them are. This needs a block device, so it is not detected on overlayfs or ZFS |
 | Several directories on one file system | They share its space, its reserve and its rate |

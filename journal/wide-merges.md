@@ -209,4 +209,8 @@ MiB by `fincore` on two real lenders, from 2 s after the reclaim, with 9,000 run
 
 The bound costs seeks. On the scripted disk, a merge of 20 runs takes under 10.6 s without it and 12.6 s with it. Dividing only half of the windows' part among the
 readers, so that each could have two, took 14.6 s. So the bound does not apply to a lender that is merely full, or to an owner without a pool,
-whose read-ahead replaces that of local files. A fall of the pool limit counts as a reclaim once it exceeds both half and the bound. Only the simulator tests that trigger.
+whose read-ahead replaces that of local files. A fall of the pool limit counts as a reclaim once it exceeds both half and the bound. When a process took 500 MiB
+on each real lender, the pool limits fell from about 770 to 260 MiB. `read_ahead_bytes` then stayed within 100 MiB above them, and `fincore` counted at most 251 MiB.
+
+The first version never released the window of a read that had timed out; dfc459d fixes that. A merge without lenders was timed only
+[together with the new probe](disk-scheduler.md#the-measured-rate-on-busy-cores), and is 2 to 6% slower.
