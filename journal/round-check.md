@@ -54,3 +54,27 @@ mirror on two of them, and the owner avoids a holder that answered a probe late 
 21 runs on two overloaded cores did not reproduce it. Pausing one holder during the write did, both times, and the file read back
 intact. So the likely cause is the test's assumption. It now writes further files, at most ten, until every holder has chunks, checks
 all of them as before, and corrupts the fullest holder instead of the first.
+
+## Independent review of 32d124a to 0ba9d7b
+
+Reading the changes to `core` and `node` found no fault. A copy of `ReadAhead` with a fixed limit of 64 KiB, and with assertions on
+`pendingReadCount`, window coverage and `windowBytes`, passed 2,000 seeds from 8,800,000: 979,949 reads and 356,627 trimmed windows.
+
+**The check of a reclaim's start (d4e64c1)** was wrong before. In seed 2007967, all 2,752,512 cached bytes are under urgent eviction when the
+reclaim comes. The new check accepts more only in that case, and only while the device writes. Neither check detects serial or non-urgent evictions.
+
+**`EncodedChunkTest` (57b66e6)** was wrong before, since nothing promises that one file reaches every holder. Every other assertion remains,
+for all files. That a late holder caused the failure in CI is still an inference.
+
+**`LenderBalanceTest.spreadsLargeSpillOverLargerPools`** passes because of its seed, which gives the lowest ratio of 30. It is unchanged.
+
+| Code | Seeds | Busiest lender over the mean; the limit is 4.15 | Failures | Most peers | Speedup |
+|---|---|---|---|---|---|
+| 0ba9d7b | 1 to 30 | 4.00 to 4.27, mean 4.17 | 16 | 75 to 77 | 7.32 to 7.47 |
+| Without rebalancing | 1 to 10 | 4.71 to 4.97 | 10 | 51 to 52 | 7.34 to 7.46 |
+
+The limit is a perfectly even spread over 48 of 199 lenders. Rebalancing works, and the speedup does not depend on the ratio, so this is
+a fault of the test. A replacement should compare several seeds with the second row.
+
+**The problem "Task stalled" names a minute,** which is the client's timeout. The leases expire first: after an owner was down for 50 s,
+its task's read threw `DataUnavailableException`. The manual now says 40 s. The message is not yet corrected.
