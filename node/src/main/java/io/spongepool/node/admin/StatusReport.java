@@ -259,7 +259,7 @@ public record StatusReport(
                                 true,
                                 "Task stalled",
                                 "Task " + session.taskName()
-                                        + " was running when its node went down, and fails unless the node returns within a minute"));
+                                        + " was running when its node went down, and may fail unless the node returns within 30 s"));
             }
         }
         for (NodeSummary member : members) {
