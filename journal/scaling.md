@@ -73,3 +73,33 @@ every second. About a minute after the start its network threads took 6.4 to 8.8
 200 wake-ups a second in both periods. We take the fall for JIT compilation, and the rest for one wake-up and one TLS record
 for each report; we did not profile methods. `Tracker` itself does one map update for a report and draws 40 samples a second,
 so we left it alone. Fewer reports would make hints older, and `cluster.report-interval` already offers that trade.
+
+## Version 0.2.0 on 1,000 nodes
+
+The node of 0ba9d7b ran on 200 VMs with 5 cores; docs/scaling.md has the set-up. The VM budget allowed one run of each scenario, in this
+order, and one minute of `scale-churn` instead of ten. None had an error or a mismatch. The first two had uncapped links.
+
+| Run | Slowest 1%, s | Mean, s | Longest call, s | Placements a second | Busiest lender | Core-s/GiB | Busy cores: median, busiest host |
+|---|---|---|---|---|---|---|---|
+| `scale-churn`, 60 s: 3,414 attempts, 353 killed | 3.4 | 0.39 | 1.0 | 19,879 | 1.14 | 31 | 42%, 94% |
+| The same for 15 s, no compute limit, reading 1% | 4.6 | 1.55 | 1.0 | 60,379 | 1.23 | 17 | 68%, 94% |
+| `scale` | 11.4 | 3.7 | 0.8 | 7,588 | 1.39 | 53 | 41%, 93% in the first 5 s |
+| `scale-peak` | 32.6 | 18.6 | 2.2 | 14,196 | 1.17 | 41 | 62%, 92% |
+| `scale-grow`, and a VM destroyed | 32.6 | 19.9 | 1.7 | 13,875 | 1.17 | 42 | 62%, 94% |
+
+- **The peak is no longer limited by the disks here.** The busiest one worked for 24 s. The slowest tasks (33.9, 32.7 and 31.4 s) were not
+  the largest, and two of them were also among the slowest in the saturated and the last run. So their hosts' cores or links set the time.
+  A quarter of the bytes went to the owners' disks, and 14% were read from any disk.
+- **The saturated placement rate fell from 130,900 to 60,400.** 0.1.0 wrote no chunk to disk. Now the lenders' disks were busy for 16 of the
+  18 s, and 700 disks of 15 MiB/s write 42,000 chunks a second; the rest was freed before its write-back. That is the cost of P3.
+- The paced rate fell from 26,500 because owners now keep 17% of the bytes in local memory, and because the divisor includes 8 s in which
+  the last attempts ended. Mean resident memory of a node, every 10 s under load: 109.7, 111.0, 109.8, 110.4, 111.3 and 107.7 MiB.
+  No chunk or session remained 7 s after the last attempt, when the benchmark first checks.
+- The destroyed VM had three lenders and two owners. Stripes were degraded for at most 7.5 s on any host, and its owners' chunks were gone
+  60 s after the fault. Its result file was lost, so we renumbered the other 199 for `--merge`.
+
+**A mistake in the baseline.** To save VM time we kept only 20 machines for local files, and chose the wrong ones: lenders have the first node
+indexes, not owners. Their tasks of about 600 MiB took 88 to 89 s. The hosts with the largest tasks then ran on three new VMs: 112.1, 63.0 and
+46.0 s for `scale`, and 113.7, 111.7 and 111.2 s for `scale-peak`. That is the same 6.7 to 6.8 MiB/s, which the emulated disk sets.
+
+A rehearsal with 60 nodes of df61a35 on 12 VMs with 4 cores gave 12.6 s for `scale`, 25.7 s for `scale-peak` and 25.5 s for `scale-grow`.
