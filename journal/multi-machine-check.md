@@ -71,14 +71,20 @@ to 3.4 GiB when the growth began, which took 4 to 13 s.
 
 ## What failed
 
-No rule of the checker was changed. Nobody else has reviewed the explanations of its false alarms.
+No rule of the checker was changed.
+
+An independent review of the second pass's records confirms the report for P3 and 8 of the 42 for P4 as false alarms.
+**The other 34 are among the 854 refusals below, which violate P4 as designed:** "A write is refused only when no tier anywhere
+has room". The owner's disk had room, and counting grants as used in the manual weakens the promise instead of meeting it.
+Unused grants are the main cause, but no metric records them. Estimated as `local_memory_bytes` plus `staging_bytes` minus
+`stored_local_memory_bytes`, they are a median 78% of the free space in 128 samples of this state (correlation 0.74).
 
 | Finding | Evidence | State |
 |---|---|---|
 | P3, df61a35: the cache filled again after a reclaim | Up to 440 MiB, and 106 to 268 MiB at 120 s on 12 lenders, with `lent_resident_bytes` at 0. Slow readers sufficed; it had been seen only under a wide merge | b62ada7 bounds the read-ahead. About 100 MiB remain, as documented |
-| P4: writes are refused while the file system has room | At 854 of 3,464 refusals, `statvfs` showed 64 to 356 MiB above `disk.reserve` on the owner; the median of all was 2 MiB. The likely cause is tasks' unused grants | Not changed. The manual now counts granted space as used |
-| The checker's 42 reports for P4 (53 in the first pass) | In 35, samples over 1 s apart missed the moment at which the owner was full, since each refused task deletes its file. Sampled about every 40 ms, its gauge was 0 at every refusal. In 7, a slow writer got the error up to 29 s after the refusal, when there was room again. At no logged refusal did two other machines have room | False alarms by the checker's own rule, which uses the gauges |
-| The checker's report for P3 on 0ba9d7b | The lender was filling, and its initial sample had 119 MiB more lent than cached. That put the limit at 56 MiB, below the 76 MiB of the process itself. Its cache fell from 1,160 MiB to under 96 MiB in 12 s | A false alarm |
+| P4: writes are refused while the file system has room | At 854 of 3,464 refusals, `statvfs` showed 64 to 356 MiB above `disk.reserve` on the owner; the median of all was 2 MiB. At 721, at least 64 MiB had been free for a whole second. `Capacity` subtracts tasks' unused grants, and the node neither revokes them nor waits for them before it refuses | Open. The manual now counts granted space as used, but its bound of a tenth of the free space is wrong: `GrantTable` exempts initial grants, and does not lower a grant as the disk fills |
+| The checker's 42 reports for P4 (53 in the first pass) | In 35, samples over 1 s apart missed the moment at which the owner's gauge was 0, since each refused task deletes its file. Sampled about every 40 ms, its gauge was 0 at every refusal, but in 34 of the 35 `statvfs` showed 80 to 173 MiB above `disk.reserve`. In 7, a slow writer got the error up to 29 s after the refusal, when there was room again. At no logged refusal did two other machines report 64 MiB of lendable space throughout the surrounding 4 s | 8 are false alarms. 34 are violations, reported by chance: the checker's rule uses the gauges, which exclude grants, so it misses the other such refusals |
+| The checker's report for P3 on 0ba9d7b | The lender's initial sample had 119 MiB more lent than cached. That put the limit at 56 MiB, below the 76 MiB of the process itself. Its cache fell from 1,160 MiB to under 96 MiB in 12 s | A false alarm. The remaining 57 to 96 MiB were read-ahead |
 | The checker missed the first finding on 11 of 12 lenders | It accepts the first sample that is low enough, and compares only the decrease | Open. The rule needs an absolute limit on cached pages that holds until lending resumes |
 
 ## Not covered
