@@ -124,6 +124,35 @@ class GrantTest {
         assertThat(requestInitialGrant(node)).isEqualTo(initialBytes);
     }
 
+    @ParameterizedTest(name = "the other task {0}")
+    @CsvSource({"reports every second, true", "is paused, false"})
+    void reclaimsUnusedGrantBeforeRefusingAppend(String name, boolean reports) {
+        SimulatedNode node = startNode(new Settings(4, 1, "-"));
+        SimulatedClient grantedClient = new SimulatedClient(node, 1, GrantTest::rejectFailure);
+        SimulatedClient writer = new SimulatedClient(node, 2, GrantTest::rejectFailure);
+        long grantedBytes = DISK_BYTES / 4;
+        assertThat(requestGrant(grantedClient, grantedBytes, 0)).isEqualTo(grantedBytes);
+        for (int second = 0; reports && second < 1000; second++) {
+            queue.schedule(
+                    second * SECOND,
+                    () -> grantedClient.updateGrant(
+                            new GrantRequest(0, 0, 0, 0, grantedBytes, 0),
+                            Callback.of(unused -> {}, GrantTest::rejectFailure)));
+        }
+
+        List<Failure> failures = new ArrayList<>();
+        long offset = 0;
+        for (; failures.isEmpty(); offset += MEBIBYTE) {
+            writer.append(0, offset, MEBIBYTE, false, Callback.of(unused -> {}, failures::add));
+            assertThat(queue.runUntil(() -> !writer.hasPendingRequests(), 10 * SECOND))
+                    .isTrue();
+        }
+
+        long expectedBytes = reports ? DISK_BYTES : DISK_BYTES - grantedBytes;
+        assertThat(offset - node.getStatus().get(Metric.STAGING_BYTES))
+                .isBetween(expectedBytes - expectedBytes / 100, expectedBytes + MEBIBYTE);
+    }
+
     private SimulatedNode startNode(Settings settings) {
         SimulatedNode node = new SimulatedNode(
                 queue,

@@ -176,7 +176,7 @@ final class Admission {
 
     /** Reserved space may be left over, so it is reported as busy, and no owner refuses an append meanwhile. */
     private boolean isSpaceReserved() {
-        return capacity.isSpaceReserved() && canHoldChunk();
+        return (capacity.isSpaceReserved() || capacity.isLendableSpaceGranted()) && canHoldChunk();
     }
 
     private boolean canHoldChunk() {

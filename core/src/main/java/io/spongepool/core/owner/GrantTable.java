@@ -48,6 +48,9 @@ final class GrantTable implements GrantService {
     /** A grant that is not used yet counts toward the quotas, so it is at most this part of each. */
     private static final int QUOTA_DIVISOR = 32;
 
+    /** A task with an unused grant reports every second, and only the reply can reduce its grant. */
+    private static final long REPORT_TIMEOUT_NANOS = 5 * Durations.SECOND;
+
     private final NodeContext context;
     private final CoreSettings settings;
 
@@ -86,6 +89,7 @@ final class GrantTable implements GrantService {
             return;
         }
         Grant grant = grants.computeIfAbsent(session, unused -> new Grant());
+        grant.lastReportNanos = context.getNanos();
         long writtenBytes = request.writtenBytes() - session.getTaskUsage().writtenBytes();
         if (writtenBytes > 0) {
             context.metrics.add(Metric.SHORT_CIRCUIT_BYTES_TOTAL, writtenBytes);
@@ -147,7 +151,9 @@ final class GrantTable implements GrantService {
 
     private long computeMaxBytes(Session session, Grant grant) {
         long roomBytes = getRoomBytes(session);
-        long bytes = Math.max(grant.limitBytes, getGuaranteedBytes());
+        long keptBytes =
+                capacity.isRevokingGrants() ? Math.min(grant.limitBytes, grant.allocatedBytes) : grant.limitBytes;
+        long bytes = Math.max(keptBytes, getGuaranteedBytes());
         if (roomBytes >= MIN_STEP_BYTES) {
             bytes = Math.max(bytes, grant.charge.memoryBytes() + roomBytes);
         }
@@ -196,9 +202,14 @@ final class GrantTable implements GrantService {
         // Most sessions never use what they keep for small files.
         long memoryBytes = grant.forSmallFiles ? grant.allocatedBytes : grantedBytes;
         boolean onDisk = context.getNanos() - grant.lastWriteNanos > writeBackNanos;
+        boolean silent = context.getNanos() - grant.lastReportNanos > REPORT_TIMEOUT_NANOS;
         setCharge(
                 grant,
-                new TaskBytes(memoryBytes, grant.allocatedBytes, memoryBytes - (onDisk ? grant.allocatedBytes : 0)));
+                new TaskBytes(
+                        memoryBytes,
+                        grant.allocatedBytes,
+                        memoryBytes - (onDisk ? grant.allocatedBytes : 0),
+                        silent ? memoryBytes - grant.allocatedBytes : 0));
     }
 
     private void setCharge(Grant grant, TaskBytes charge) {
@@ -221,6 +232,7 @@ final class GrantTable implements GrantService {
         long limitBytes;
         long allocatedBytes;
         long lastWriteNanos = Durations.NEVER;
+        long lastReportNanos;
         boolean forSmallFiles = true;
         TaskBytes charge = TaskBytes.ZERO;
     }

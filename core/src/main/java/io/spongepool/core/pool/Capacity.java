@@ -158,13 +158,25 @@ public final class Capacity {
         return subtractQueuedBytes(disk.getAvailableBytes());
     }
 
-    /** Returns whether only the repair reserve and queued writes keep out a new chunk, which then waits for them. */
+    /** Returns whether only the repair reserve, queued writes and revocable grants keep out a new chunk, which then waits. */
     public boolean isSpaceReserved() {
         int chunkBytes = context.settings.getChunkBytes();
-        // A task may keep its unused grant for any time.
         return getDiskFreeBytes() < chunkBytes
                 && !isFailing()
-                && disk.getAvailableBytes() - taskBytes.getUnallocatedBytes() >= chunkBytes;
+                && disk.getAvailableBytes() - taskBytes.irrevocableBytes() >= chunkBytes;
+    }
+
+    /** Returns whether tasks lose their unused grants, because another node's chunk would not fit. */
+    public boolean isRevokingGrants() {
+        return getLendableDiskBytes() < context.settings.getChunkBytes();
+    }
+
+    /** Returns whether another node's chunk may fit once the grants are revoked. */
+    public boolean isLendableSpaceGranted() {
+        return taskBytes.getUnallocatedBytes() > taskBytes.irrevocableBytes()
+                && isRevokingGrants()
+                && !isFailing()
+                && disk.getLendableBytes() - taskBytes.irrevocableBytes() >= context.settings.getChunkBytes();
     }
 
     /** Withholds disk space from new chunks. This node's disks can take a member of any of its stripes. */

@@ -6,9 +6,10 @@ package io.spongepool.core.pool;
  * @param memoryBytes the page cache that those files fill, or may fill under the current grants
  * @param allocatedBytes the part of that which the file system has already counted
  * @param unwrittenBytes the part of that which may not be on disk
+ * @param irrevocableBytes the unallocated bytes of tasks that have stopped reporting, whose grants cannot be reduced
  */
-public record TaskBytes(long memoryBytes, long allocatedBytes, long unwrittenBytes) {
-    public static final TaskBytes ZERO = new TaskBytes(0, 0, 0);
+public record TaskBytes(long memoryBytes, long allocatedBytes, long unwrittenBytes, long irrevocableBytes) {
+    public static final TaskBytes ZERO = new TaskBytes(0, 0, 0, 0);
 
     /** Returns the disk space that tasks may still take. */
     public long getUnallocatedBytes() {
@@ -20,6 +21,7 @@ public record TaskBytes(long memoryBytes, long allocatedBytes, long unwrittenByt
         return new TaskBytes(
                 memoryBytes - oldTerm.memoryBytes + newTerm.memoryBytes,
                 allocatedBytes - oldTerm.allocatedBytes + newTerm.allocatedBytes,
-                unwrittenBytes - oldTerm.unwrittenBytes + newTerm.unwrittenBytes);
+                unwrittenBytes - oldTerm.unwrittenBytes + newTerm.unwrittenBytes,
+                irrevocableBytes - oldTerm.irrevocableBytes + newTerm.irrevocableBytes);
     }
 }
