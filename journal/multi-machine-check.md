@@ -82,10 +82,44 @@ Unused grants are the main cause, but no metric records them. Estimated as `loca
 | Finding | Evidence | State |
 |---|---|---|
 | P3, df61a35: the cache filled again after a reclaim | Up to 440 MiB, and 106 to 268 MiB at 120 s on 12 lenders, with `lent_resident_bytes` at 0. Slow readers sufficed; it had been seen only under a wide merge | b62ada7 bounds the read-ahead. About 100 MiB remain, as documented |
-| P4: writes are refused while the file system has room | At 854 of 3,464 refusals, `statvfs` showed 64 to 356 MiB above `disk.reserve` on the owner; the median of all was 2 MiB. At 721, at least 64 MiB had been free for a whole second. `Capacity` subtracts tasks' unused grants, and the node neither revokes them nor waits for them before it refuses | Open. The manual now counts granted space as used, but its bound of a tenth of the free space is wrong: `GrantTable` exempts initial grants, and does not lower a grant as the disk fills |
+| P4: writes are refused while the file system has room | At 854 of 3,464 refusals, `statvfs` showed 64 to 356 MiB above `disk.reserve` on the owner; the median of all was 2 MiB. At 721, at least 64 MiB had been free for a whole second. `Capacity` subtracts tasks' unused grants, and the node neither revokes them nor waits for them before it refuses | Partly fixed by ef5dd66, which revokes active tasks' grants. Idle tasks keep theirs; see [the repeat](#the-full-cluster-again-on-ef5dd66) |
 | The checker's 42 reports for P4 (53 in the first pass) | In 35, samples over 1 s apart missed the moment at which the owner's gauge was 0, since each refused task deletes its file. Sampled about every 40 ms, its gauge was 0 at every refusal, but in 34 of the 35 `statvfs` showed 80 to 173 MiB above `disk.reserve`. In 7, a slow writer got the error up to 29 s after the refusal, when there was room again. At no logged refusal did two other machines report 64 MiB of lendable space throughout the surrounding 4 s | 8 are false alarms. 34 are violations, reported by chance: the checker's rule uses the gauges, which exclude grants, so it misses the other such refusals |
 | The checker's report for P3 on 0ba9d7b | The lender's initial sample had 119 MiB more lent than cached. That put the limit at 56 MiB, below the 76 MiB of the process itself. Its cache fell from 1,160 MiB to under 96 MiB in 12 s | A false alarm. The remaining 57 to 96 MiB were read-ahead |
 | The checker missed the first finding on 11 of 12 lenders | It accepts the first sample that is low enough, and compares only the decrease | Open. The rule needs an absolute limit on cached pages that holds until lending resumes |
+
+## The full cluster again, on ef5dd66
+
+Someone who did not write the fix repeated this part on six such machines. Two ran `--tasks 2 --data 4g`, and all ran the
+small task and 16 tasks with the `--data` below for 65 s. Each column is one run. Only on ef5dd66, one node was also killed
+for 8 s while the cluster was full. Free space is `statvfs` minus `disk.reserve`.
+
+| | 0ba9d7b, 700m | ef5dd66, 700m | 0ba9d7b, 1400m | ef5dd66, 1400m |
+|---|---|---|---|---|
+| Refusals | 1,335 | 147 | 803 | 430 |
+| Those with at least 64 MiB free on the owner | 624 | 0 | 229 | 20 |
+| Free at a refusal, median and maximum, MiB | 58, 272 | 0, 0 | 24, 275 | 0, 79 |
+| Minimum free, MiB | -1 | -1 | -7 | -6 |
+| Longest call | 7.9 s | 20.5 s | 3.4 s | 16.9 s |
+| Read and verified, GiB | 43 | 41 | 42 | 39 |
+| `HistoryChecker` | FAIL, 27 for P4 | FAIL, 9 for P4 | FAIL, 49 for P4 | FAIL, 4 for P4 and 2 for evidence |
+
+No byte was wrong, no read failed, and every call returned. Appends now wait longer: both maxima on ef5dd66 overlap the
+crash, but one call took 11.7 s before it. The 9 reports are probably false alarms, since every refusal of that run came at
+0 MiB; the 4 were not traced. The 2 for evidence concern 768 KiB of clean copies on each of two nodes, which remained when
+the record ended 12 s after the last task. So that run does not establish P5.
+
+**P4 is still violated when tasks are idle.** Only a reply can reduce a grant, and `GrantRequester` reports only when its
+figures change, while the client in `GrantTest` reports every second. On a single node, eight sessions wrote 10 MiB each,
+and a ninth wrote until it was refused:
+
+| With 800 MiB left, each of the eight | Free at the refusal on 0ba9d7b | On ef5dd66 |
+|---|---|---|
+| Writes 4 KiB every 0.5 s | 432 MiB | 0 MiB |
+| Writes 4 KiB once and stays idle | 432 MiB | 432 MiB, also 6 s later |
+| Stays idle | 4 MiB | 2 MiB |
+
+In the last case the node does not count the unused initial grants. When the eight then wrote to the full disk, they took
+48 MiB of `disk.reserve` on both commits.
 
 ## Not covered
 
