@@ -48,7 +48,7 @@ final class GrantTable implements GrantService {
     /** A grant that is not used yet counts toward the quotas, so it is at most this part of each. */
     private static final int QUOTA_DIVISOR = 32;
 
-    /** A task with an unused grant reports every second, and only the reply can reduce its grant. */
+    /** Only the reply to a report can reduce a grant. A task reports every second while its usage changes. */
     private static final long REPORT_TIMEOUT_NANOS = 5 * Durations.SECOND;
 
     private final NodeContext context;
