@@ -7,8 +7,8 @@ The commit is 0ba9d7b unless a row says otherwise. The checker wrote none of the
 
 | Check | Result |
 |---|---|
-| Soak, 60 minutes, seed 19019, 8 cores | Not finished when this was written |
-| `mvn -o verify` in a new clone, as `nobody`, on 2 cores of a VM with 24 GiB | Not finished when this was written |
+| Soak, 60 minutes, seed 19019, 8 cores | Pass: 1,314,437 calls, 186 node faults, 84 GB written. The longest call took 0.4 s |
+| `mvn -o verify` in a new clone, as `nobody`, on 2 cores of a VM with 24 GiB | Pass in 54 minutes. Of 1,838 tests, 148 were skipped, without root and the tools that `.ci/run` installs |
 | 100,000 simulator seeds from 5000000 | **One failure**, seed 5041591 |
 | Seeds 2007967, 3013282 and 3042151; at d4e64c1, 20,000 from 6000000 | Pass |
 | The 30 fault cases: 29 on a shared machine, three at a time, and one on an idle VM | **`lender-delays-other-writers` fails**; 29 pass |
@@ -154,6 +154,7 @@ runs cannot resolve the own task's target of 2%.
 
 The 50 nodes saturate 8 cores, so the rate says nothing about a real cluster. In 600 s they made 4,943 placements a second, with 77 of
 753 attempts killed. Their resident memory stayed between 5.5 and 5.8 GiB after the first minute, and all chunks were gone 0.2 s after the last task.
+Two runs of 120 s made 5,130 and 4,895 placements a second.
 
 ### `shapes`
 
