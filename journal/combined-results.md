@@ -93,3 +93,40 @@ for most of a second, and the testbed's warm-up loads the cores too. It was [bui
 
 `reclaim-small`, variant `all-busy`, took 37.3 s at 96cab34, with a longest call of 45 s. Exclusive write-backs for all urgent extents were
 tried against the spread of that time, and not kept: 26.5 and 47.8 s, with calls of 28 and 55 s.
+
+## The frozen commit
+
+These are all runs of 0ba9d7b's code on VMs with 32 cores, in seconds of the slowest tasks. The VMs' hosts had other tenants, so each figure is
+followed by the core-seconds that the host withheld during the whole run, set-up included. No run had an error or a mismatch.
+
+| Scenario | Local files | Spongepool |
+|---|---|---|
+| `peak`, first VM | 110.9 | 57.1 (not recorded), 37.6 (338) |
+| `peak`, second VM | | 42.9 (246), 36.5 (139), 35.0 (1) |
+| `peak`, third VM | | 34.8 (25), 34.7 (26), 35.7 (117) |
+| `peak-text`, second VM | | 27.3 (293), 20.6 (109), 16.1 (51) |
+| `peak-text`, third VM | 51.9 with LZ4, on the first | 15.1 (10), 13.5 (1), 16.0 (23) |
+| `fault-peak`, `kill`, third VM | | 36.3 (14); longest call 1.2 |
+| `fault-peak`, until the repair ends, first VM | | 34.4 (399) |
+| `herd`, first VM | 68.2 | 9.6 (59), 9.2 (54), 9.4 (21) |
+| `busy-peak`, first VM | 204.8 | 61.3 (439), 57.9 (26), 63.4 (321) |
+| `scan-peak`, first VM | 205.0 | 63.9 (433) |
+| `peak-12tb`, first VM | | 37.1 (149) |
+| `fast-disk`, first VM | 5.9, 6.0, 5.8 | 6.0 (17), 4.5 (11), 5.7 (9) |
+
+We repeated `peak` and `peak-text` because of the withheld time, and the manual has the third VM's series. The repeated probe cured `fast-disk` only
+in part: the runs sent 0.96, 0.55 and 0.91 bytes for each spilled one, against 0.18 with a configured rate.
+
+Four commits then ran `peak` alternately, with 9 owners and 6 lenders on 8 cores:
+
+| Commit | Slowest tasks | Mean task |
+|---|---|---|
+| 0c5f076 | 68.4 (46), 70.4 (30), 69.0 (35) | 53.0, 53.8, 53.0 |
+| 1869e75 | 72.6 (33), 70.7 (16), 72.1 (19) | 56.2, 54.4, 56.2 |
+| cb174c9 | 40.6 (45), 40.1 (49), 42.3 (20) | 32.6, 33.0, 34.4 |
+| 0ba9d7b | 42.6 (70), 32.4 (5), 43.4 (56) | 34.5, 22.6, 35.8 |
+
+At full size on the first VM, one run each took 73.4 s on 0c5f076 and 79.7 s on 1869e75, directly after the run of 57.1 s.
+
+**With contended cores, the gain over cb174c9 vanishes.** In the two slow runs, lenders read 580 MiB from disk instead of 36, with twice the
+seeks. Our guess is that the first tasks then finish too late to free the memory for the next ones. That was not investigated.
