@@ -167,3 +167,13 @@ a few ms.
 
 So the goal is met within the grant, and missed where half of the bytes take the node's path. The full size within the grant needs
 over 40 GiB of free disk space, and was not measured: emulated disks of 200 GiB filled the VM.
+
+## Unused grants in a full cluster
+
+The [check on 20 machines](multi-machine-check.md) showed refusals with up to 356 MiB free, which tasks held as unused grants.
+We did not let chunks overcommit that space, since the tasks would then write into `disk.reserve`. Instead, the reply to a task's next
+report revokes the grant, and an append waits for that. In `GrantTest`, a writer now fills 99% or more of the disk instead of 75%.
+
+We assumed that an idle task returns its grant or keeps reporting. That was wrong: it keeps its initial grant and reports only changes,
+so eight idle tasks still withheld 432 MiB. A report on every tick should fix that, but was not built. `GrantTable` would then charge idle
+sessions' initial grants as memory whenever the pool fills, which needs a rule and a measurement of its own.
