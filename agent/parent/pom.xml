@@ -76,6 +76,7 @@
                   <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                     <manifestEntries>
                       <Premain-Class>${agent.class}</Premain-Class>
+                      <Can-Retransform-Classes>true</Can-Retransform-Classes>
                     </manifestEntries>
                   </transformer>
                 </transformers>

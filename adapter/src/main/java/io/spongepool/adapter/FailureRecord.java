@@ -50,9 +50,14 @@ public final class FailureRecord {
 
     /** As {@link #checkOutput}, and compiles to no instruction while no attempt in the JVM has failed. */
     public void checkRow() {
-        if (Jvm.NO_FAILURES.hasBeenInvalidated()) {
+        if (hasAnyAttemptFailed()) {
             checkOutput();
         }
+    }
+
+    /** Returns whether any attempt in this JVM has ever lost data. */
+    public static boolean hasAnyAttemptFailed() {
+        return Jvm.NO_FAILURES.hasBeenInvalidated();
     }
 
     void checkOperation() throws IOException {

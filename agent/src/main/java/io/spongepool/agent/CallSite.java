@@ -41,7 +41,9 @@ public final class CallSite {
         /** The target is a method of the class itself, and first calls the hook, which has no arguments or result. */
         METHOD_ENTRY,
         /** As {@link #METHOD_ENTRY} for an instance method, and the hook takes its first argument, an object. */
-        METHOD_ENTRY_WITH_ARGUMENT
+        METHOD_ENTRY_WITH_ARGUMENT,
+        /** As {@link #METHOD_ENTRY} for an instance method, and the hook takes {@code this}. */
+        METHOD_ENTRY_WITH_RECEIVER
     }
 
     private final Kind kind;
@@ -81,7 +83,9 @@ public final class CallSite {
     }
 
     private boolean isEntry() {
-        return kind == Kind.METHOD_ENTRY || kind == Kind.METHOD_ENTRY_WITH_ARGUMENT;
+        return kind == Kind.METHOD_ENTRY
+                || kind == Kind.METHOD_ENTRY_WITH_ARGUMENT
+                || kind == Kind.METHOD_ENTRY_WITH_RECEIVER;
     }
 
     boolean matchesCall(String calledMethod, String enclosingMethodName) {
@@ -101,7 +105,7 @@ public final class CallSite {
     }
 
     void emitHookCall(MethodVisitor method) {
-        if (kind == Kind.REPLACE_WITH_CALLER) {
+        if (kind == Kind.REPLACE_WITH_CALLER || kind == Kind.METHOD_ENTRY_WITH_RECEIVER) {
             method.visitVarInsn(Opcodes.ALOAD, 0);
         } else if (kind == Kind.REPLACE_WITH_CALLER_FLAG) {
             method.visitVarInsn(Opcodes.ILOAD, 1);

@@ -19,8 +19,11 @@ public final class JobCompiler {
         Path outputDirectory = Files.createTempDirectory(parentDirectory, "classes");
         List<String> arguments =
                 new ArrayList<>(List.of("--release", "8", "-proc:none", "-nowarn", "-d", outputDirectory.toString()));
-        arguments.addAll(
-                List.of("-cp", String.join(":", engineJars), "-sourcepath", "src/test/java:../agent/src/test/java"));
+        arguments.addAll(List.of(
+                "-cp",
+                String.join(":", engineJars) + ":target/classes",
+                "-sourcepath",
+                "src/test/java:../agent/src/test/java"));
         for (Class<?> jobClass : jobClasses) {
             arguments.add("src/test/java/" + jobClass.getName().replace('.', '/') + ".java");
         }

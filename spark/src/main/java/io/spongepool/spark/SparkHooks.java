@@ -34,8 +34,6 @@ public final class SparkHooks {
     /** Task code can replace Spark's own thread-local context before the task ends. */
     private static final ThreadLocal<TaskContext> RUNNING_TASK = new ThreadLocal<>();
 
-    private static final CheckedIteratorFactory ITERATOR_FACTORY = new CheckedIteratorFactory();
-
     private static final List<String> SPARK_WRITERS = Arrays.asList(
             "org.apache.spark.shuffle.sort.BypassMergeSortShuffleWriter",
             "org.apache.spark.shuffle.sort.SortShuffleWriter",
@@ -62,6 +60,7 @@ public final class SparkHooks {
         RUNNING_TASK.remove();
         TaskState task = context == null ? null : TASKS.remove(context);
         if (task != null) {
+            IteratorChecks.removeRegistrations(task.store.getFailureRecord());
             task.store.close();
             task.store.publishCounters((counter, value) -> TaskAccumulators.reportValue(context, counter, value));
             // The action's function and the listeners are downstream of every other check.
@@ -70,28 +69,35 @@ public final class SparkHooks {
     }
 
     /**
-     * A plugin's writer, such as Comet's, may require the iterator class of its own RDD. Its rows cannot be checked
-     * one by one, so the task's later spills go to local disk, and the earlier ones are checked at the commit.
+     * A plugin's writer, such as Comet's, may take an iterator of its own RDD apart and read the rows without it. So
+     * unless the iterator is Scala's, the task's later spills go to local disk.
      */
     public static <K, V> void writeShuffle(ShuffleWriter<K, V> writer, Iterator<Product2<K, V>> rows)
             throws IOException {
-        if (SPARK_WRITERS.contains(writer.getClass().getName())
-                || rows.getClass().getName().startsWith("scala.")) {
+        if (SPARK_WRITERS.contains(writer.getClass().getName())) {
             writer.write(checkRows(rows));
             return;
         }
         TaskState task = findTask();
-        if (task != null) {
+        if (task != null && !rows.getClass().getName().startsWith("scala.")) {
             task.store.bypassPool("its shuffle writer is " + writer.getClass().getName());
         }
-        checkFailure();
-        writer.write(rows);
+        writer.write(checkJobRows(rows));
         checkFailure();
     }
 
+    /** Checks the rows that go to Spark's own code. */
     public static <T> Iterator<T> checkRows(Iterator<T> rows) {
         TaskState task = findTask();
-        return task == null ? rows : ITERATOR_FACTORY.wrapIterator(rows, task.store.getFailureRecord());
+        return task == null ? rows : IteratorChecks.wrapIterator(rows, task.store.getFailureRecord());
+    }
+
+    /** Checks the rows that go to a job's or a plugin's code. A job may pass null to its own function. */
+    public static <T> @Nullable Iterator<T> checkJobRows(@Nullable Iterator<T> rows) {
+        TaskState task = findTask();
+        return task == null || rows == null
+                ? rows
+                : IteratorChecks.checkPreservingClass(rows, task.store.getFailureRecord());
     }
 
     /** Adds up the blocks that a shuffle reader will fetch. Each element is an executor and its (id, size, index). */

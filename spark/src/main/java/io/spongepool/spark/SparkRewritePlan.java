@@ -37,8 +37,10 @@ final class SparkRewritePlan extends RewritePlan {
             HOOKS + "beginTask(L" + TASK_CONTEXT + "$;L" + TASK_CONTEXT + ";)V");
     private static final CallSite END_TASK =
             new CallSite(REPLACE, TASK_CONTEXT + "$.unset()V", HOOKS + "endTask(L" + TASK_CONTEXT + "$;)V");
-    private static final CallSite COMPUTE_ACTION_INPUT =
-            new CallSite(FILTER_RESULT, SPARK + "rdd/RDD.iterator" + COMPUTE_DESCRIPTOR, CHECK_ROWS);
+    private static final CallSite COMPUTE_ACTION_INPUT = new CallSite(
+            FILTER_RESULT,
+            SPARK + "rdd/RDD.iterator" + COMPUTE_DESCRIPTOR,
+            HOOKS + "checkJobRows(" + ITERATOR + ")" + ITERATOR);
     private static final CallSite WRITE_SHUFFLE = new CallSite(
             REPLACE,
             SPARK + "shuffle/ShuffleWriter.write(" + ITERATOR + ")V",

@@ -24,6 +24,8 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.MapGroupsWithStateFunction;
+import org.apache.spark.scheduler.MapStatus;
+import org.apache.spark.shuffle.ShuffleWriter;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -32,10 +34,14 @@ import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.util.LongAccumulator;
 import org.apache.spark.util.TaskCompletionListener;
+import scala.Option;
+import scala.Product2;
+import scala.Tuple2;
+import scala.collection.AbstractIterator;
 
 /** One job for each way in which a task publishes output. Each counts spilled rows and ignores any failure. */
 final class IgnoredFailureJobs {
-    static final int JOB_COUNT = 9;
+    static final int JOB_COUNT = 12;
     static final long ROW_COUNT = 30_000;
 
     /** Counts down in the executor. */
@@ -44,6 +50,70 @@ final class IgnoredFailureJobs {
     private final SparkSession spark;
     private final String directory;
 
+    /** Returns one count, which it computes only when its consumer asks for it. */
+    private static final class CountIterator implements Iterator<Long> {
+        private final Iterator<Row> rows;
+        private final String barrierDirectory;
+        private boolean isConsumed;
+
+        CountIterator(Iterator<Row> rows, String barrierDirectory) {
+            this.rows = rows;
+            this.barrierDirectory = barrierDirectory;
+        }
+
+        @Override
+        public boolean hasNext() {
+            return !isConsumed;
+        }
+
+        @Override
+        public Long next() {
+            isConsumed = true;
+            return countRows(rows, barrierDirectory);
+        }
+    }
+
+    private static final class CountPairIterator extends AbstractIterator<Product2<Long, Long>> {
+        private final CountIterator counts;
+
+        CountPairIterator(CountIterator counts) {
+            this.counts = counts;
+        }
+
+        @Override
+        public boolean hasNext() {
+            return counts.hasNext();
+        }
+
+        @Override
+        public Product2<Long, Long> next() {
+            return new Tuple2<>(0L, counts.next());
+        }
+    }
+
+    private static final class CommittingWriter extends ShuffleWriter<Long, Long> {
+        private final String path;
+
+        CommittingWriter(String path) {
+            this.path = path;
+        }
+
+        @Override
+        public void write(scala.collection.Iterator<Product2<Long, Long>> rows) throws IOException {
+            appendCount(path, ((CountPairIterator) rows).next()._2());
+        }
+
+        @Override
+        public Option<MapStatus> stop(boolean isSuccessful) {
+            return Option.empty();
+        }
+
+        @Override
+        public long[] getPartitionLengths() {
+            return new long[0];
+        }
+    }
+
     IgnoredFailureJobs(SparkSession spark, String directory) {
         this.spark = spark;
         this.directory = directory;
@@ -51,16 +121,20 @@ final class IgnoredFailureJobs {
 
     /** Returns {@code NAME=[COUNT];...} as each job published it. The barrier is reached when all jobs have spilled. */
     String runJobs() throws InterruptedException, ExecutionException {
+        spark.sparkContext().setCheckpointDir(directory + "/checkpoints");
         Map<String, Callable<List<Long>>> jobs = new LinkedHashMap<>();
         jobs.put("accumulator", this::countIntoAccumulator);
         jobs.put("memory-cache", () -> createCountRdd().cache().collect());
         jobs.put(
                 "disk-cache",
                 () -> createCountRdd().persist(StorageLevel.DISK_ONLY()).collect());
-        jobs.put("checkpoint", this::countIntoCheckpoint);
+        jobs.put("checkpoint", () -> countIntoCheckpoint(createCountRdd()));
         jobs.put("shuffle", () -> createCountRdd().repartition(2).collect());
         jobs.put("table", this::countIntoTable);
         jobs.put("external-sink", this::countIntoExternalSink);
+        jobs.put("own-iterator-sink", this::countThroughOwnIteratorIntoSink);
+        jobs.put("own-iterator-checkpoint", () -> countIntoCheckpoint(createOwnIteratorRdd()));
+        jobs.put("own-iterator-shuffle-plugin", this::countThroughOwnIteratorIntoShufflePlugin);
         jobs.put("default-state", () -> countIntoState("HDFSBackedStateStoreProvider", "1.delta"));
         jobs.put("rocksdb-state", () -> countIntoState("RocksDBStateStoreProvider", "1.zip"));
         ExecutorService threads = Executors.newCachedThreadPool();
@@ -84,9 +158,7 @@ final class IgnoredFailureJobs {
         return Arrays.asList(count.sum());
     }
 
-    private List<Long> countIntoCheckpoint() {
-        spark.sparkContext().setCheckpointDir(directory + "/checkpoints");
-        JavaRDD<Long> count = createCountRdd();
+    private List<Long> countIntoCheckpoint(JavaRDD<Long> count) {
         count.checkpoint();
         // An action would compute the RDD once before the job that writes the checkpoint.
         count.rdd().doCheckpoint();
@@ -106,9 +178,42 @@ final class IgnoredFailureJobs {
 
     private List<Long> countIntoExternalSink() throws IOException {
         String path = Files.createFile(Paths.get(directory, "sink")).toString();
-        createCountRdd()
-                .foreach(count ->
-                        Files.write(Paths.get(path), Arrays.asList(count.toString()), StandardOpenOption.APPEND));
+        createCountRdd().foreach(count -> appendCount(path, count));
+        return readCounts(path);
+    }
+
+    /** The cast fails if the agent hides the class. */
+    private List<Long> countThroughOwnIteratorIntoSink() throws IOException {
+        String path =
+                Files.createFile(Paths.get(directory, "own-iterator-sink")).toString();
+        createOwnIteratorRdd().foreachPartition(counts -> appendCount(path, ((CountIterator) counts).next()));
+        return readCounts(path);
+    }
+
+    /** Calls the hook directly, with a writer that commits inside write(), as a remote shuffle service does. */
+    private List<Long> countThroughOwnIteratorIntoShufflePlugin() throws IOException {
+        String path = Files.createFile(Paths.get(directory, "shuffle-service")).toString();
+        String barrierDirectory = directory;
+        sortRows().foreachPartition(rows -> {
+            // The sort must spill before the hook sends later spills to local disk.
+            if (rows.hasNext()) {
+                SparkHooks.writeShuffle(
+                        new CommittingWriter(path), new CountPairIterator(new CountIterator(rows, barrierDirectory)));
+            }
+        });
+        return readCounts(path);
+    }
+
+    private JavaRDD<Long> createOwnIteratorRdd() {
+        String barrierDirectory = directory;
+        return sortRows().mapPartitions(rows -> new CountIterator(rows, barrierDirectory));
+    }
+
+    private static void appendCount(String path, long count) throws IOException {
+        Files.write(Paths.get(path), Arrays.asList(Long.toString(count)), StandardOpenOption.APPEND);
+    }
+
+    private static List<Long> readCounts(String path) throws IOException {
         return Files.readAllLines(Paths.get(path)).stream().map(Long::valueOf).collect(Collectors.toList());
     }
 

@@ -1,0 +1,88 @@
+package io.spongepool.spark;
+
+import io.spongepool.adapter.FailureRecord;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.PrimitiveIterator;
+import java.util.concurrent.CopyOnWriteArrayList;
+import scala.collection.BufferedIterator;
+import scala.collection.Iterator;
+import scala.collection.JavaConverters;
+
+/**
+ * Makes an iterator return neither a row nor the end of the rows once its attempt has lost data, even if job code
+ * ignored that. Thread-safe.
+ */
+public final class IteratorChecks {
+    private static final CheckedIteratorFactory ITERATOR_FACTORY = new CheckedIteratorFactory();
+
+    /** About one for each running task. */
+    private static final List<Registration> REGISTRATIONS = new CopyOnWriteArrayList<>();
+
+    private static final class Registration {
+        final Object iterator;
+        final FailureRecord failureRecord;
+
+        Registration(Object iterator, FailureRecord failureRecord) {
+            this.iterator = iterator;
+            this.failureRecord = failureRecord;
+        }
+    }
+
+    /** A separate class, so that the transformer is registered only in a JVM that needs it. */
+    private static final class Jvm {
+        static final IteratorInstrumenter INSTRUMENTER = IteratorInstrumenter.install(SparkAgent.getInstrumentation());
+    }
+
+    private IteratorChecks() {}
+
+    /** Called by every instance of an instrumented class, and checks only the registered ones. */
+    public static void checkIterator(Object iterator) {
+        if (FailureRecord.hasAnyAttemptFailed()) {
+            for (Registration registration : REGISTRATIONS) {
+                if (registration.iterator == iterator) {
+                    registration.failureRecord.checkOutput();
+                }
+            }
+        }
+    }
+
+    /** For a consumer in Spark itself, which uses only the methods of {@link Iterator}. */
+    static <T> Iterator<T> wrapIterator(Iterator<T> rows, FailureRecord failureRecord) {
+        return ITERATOR_FACTORY.wrapIterator(rows, failureRecord);
+    }
+
+    /** For a consumer in a job or a plugin, which may cast {@code rows} to the class that its own code has returned. */
+    static <T> Iterator<T> checkPreservingClass(Iterator<T> rows, FailureRecord failureRecord) {
+        failureRecord.checkOutput();
+        Object original = unwrapJavaIterator(rows);
+        boolean isCheckedInPlace = !isPlainLibraryIterator(original)
+                && (tryRegister(original, failureRecord) || tryRegister(rows, failureRecord));
+        return isCheckedInPlace ? rows : wrapIterator(rows, failureRecord);
+    }
+
+    static void removeRegistrations(FailureRecord failureRecord) {
+        REGISTRATIONS.removeIf(registration -> registration.failureRecord == failureRecord);
+    }
+
+    /** Spark's Java API wraps a job's iterator, and unwraps it again for the job's next function. */
+    @SuppressWarnings("deprecation") // Scala 2.12 lacks the successor of JavaConverters.
+    private static Object unwrapJavaIterator(Iterator<?> rows) {
+        return rows.getClass().getName().endsWith("$JIteratorWrapper") ? JavaConverters.asJavaIterator(rows) : rows;
+    }
+
+    /** Such classes are not instrumented, because the whole JVM uses them. */
+    private static boolean isPlainLibraryIterator(Object iterator) {
+        String className = iterator.getClass().getName();
+        return (className.startsWith("java.") || className.startsWith("scala."))
+                && !(iterator instanceof AutoCloseable
+                        || iterator instanceof BufferedIterator
+                        || iterator instanceof ListIterator
+                        || iterator instanceof PrimitiveIterator);
+    }
+
+    private static boolean tryRegister(Object iterator, FailureRecord failureRecord) {
+        return Jvm.INSTRUMENTER.tryInstrument(iterator.getClass())
+                && REGISTRATIONS.add(new Registration(iterator, failureRecord));
+    }
+}

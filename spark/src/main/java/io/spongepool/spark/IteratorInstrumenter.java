@@ -1,0 +1,127 @@
+package io.spongepool.spark;
+
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.lang.instrument.UnmodifiableClassException;
+import java.security.ProtectionDomain;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import scala.collection.AbstractIterator;
+
+/** Makes the methods of a loaded iterator class call {@link IteratorChecks#checkIterator} as they return. Thread-safe. */
+final class IteratorInstrumenter extends ClassValue<Boolean> implements ClassFileTransformer {
+    /** These return no rows, and other threads may call them. */
+    private static final List<String> UNCHECKED_METHODS =
+            Arrays.asList("<init>", "equals", "finalize", "hashCode", "toString");
+
+    private final Instrumentation instrumentation;
+
+    /** The value is whether the transformer has produced a class file, because the JVM discards its exceptions. */
+    private final Map<Class<?>, Boolean> requestedClasses = Collections.synchronizedMap(new WeakHashMap<>());
+
+    private IteratorInstrumenter(Instrumentation instrumentation) {
+        this.instrumentation = instrumentation;
+    }
+
+    static IteratorInstrumenter install(Instrumentation instrumentation) {
+        IteratorInstrumenter instrumenter = new IteratorInstrumenter(instrumentation);
+        instrumentation.addTransformer(instrumenter, /* canRetransform= */ true);
+        return instrumenter;
+    }
+
+    /** Returns false if {@code hasNext} cannot be instrumented, as in a class of the JDK. */
+    boolean tryInstrument(Class<?> iteratorClass) {
+        return get(iteratorClass);
+    }
+
+    @Override
+    protected Boolean computeValue(Class<?> iteratorClass) {
+        for (Class<?> type = iteratorClass;
+                type != null && type != AbstractIterator.class;
+                type = type.getSuperclass()) {
+            tryRetransform(type);
+        }
+        try {
+            return tryRetransform(iteratorClass.getMethod("hasNext").getDeclaringClass());
+        } catch (NoSuchMethodException | LinkageError e) {
+            return false;
+        }
+    }
+
+    @Override
+    public byte @Nullable [] transform(
+            @Nullable ClassLoader loader,
+            @Nullable String className,
+            @Nullable Class<?> redefinedClass,
+            @Nullable ProtectionDomain domain,
+            byte[] classFile) {
+        if (redefinedClass == null || !requestedClasses.containsKey(redefinedClass)) {
+            return null;
+        }
+        ClassReader reader = new ClassReader(classFile);
+        ClassWriter writer = new ClassWriter(reader, 0);
+        reader.accept(new ReturnChecker(writer), 0);
+        byte[] instrumentedFile = writer.toByteArray();
+        requestedClasses.put(redefinedClass, true);
+        return instrumentedFile;
+    }
+
+    private synchronized boolean tryRetransform(Class<?> type) {
+        try {
+            if (!requestedClasses.containsKey(type)
+                    && Class.forName(IteratorChecks.class.getName(), false, type.getClassLoader())
+                            == IteratorChecks.class) {
+                requestedClasses.put(type, false);
+                instrumentation.retransformClasses(type);
+            }
+        } catch (ClassNotFoundException | UnmodifiableClassException | LinkageError e) {
+            requestedClasses.remove(type);
+        }
+        return requestedClasses.getOrDefault(type, false);
+    }
+
+    private static final class ReturnChecker extends ClassVisitor {
+        ReturnChecker(ClassWriter writer) {
+            super(Opcodes.ASM9, writer);
+        }
+
+        @Override
+        public MethodVisitor visitMethod(
+                int access, String name, String descriptor, String signature, String[] thrown) {
+            MethodVisitor method = super.visitMethod(access, name, descriptor, signature, thrown);
+            if ((access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE)) != 0 || UNCHECKED_METHODS.contains(name)) {
+                return method;
+            }
+            return new MethodVisitor(Opcodes.ASM9, method) {
+                @Override
+                public void visitInsn(int opcode) {
+                    if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
+                        super.visitVarInsn(Opcodes.ALOAD, 0);
+                        super.visitMethodInsn(
+                                Opcodes.INVOKESTATIC,
+                                Type.getInternalName(IteratorChecks.class),
+                                "checkIterator",
+                                "(Ljava/lang/Object;)V",
+                                false);
+                    }
+                    super.visitInsn(opcode);
+                }
+
+                @Override
+                public void visitMaxs(int maxStack, int maxLocals) {
+                    super.visitMaxs(maxStack + 1, maxLocals);
+                }
+            };
+        }
+    }
+}
