@@ -13,6 +13,7 @@ final class SpillNames {
     /** The attempt's id, and the number of its input or output. */
     private static final String UNIQUE_ID = "(attempt(?:_\\d+){6})_\\d+";
 
+    private static final Pattern UNIQUE_ID_PATTERN = Pattern.compile(UNIQUE_ID);
     private static final Pattern FETCHED_OR_MERGED_INPUT =
             Pattern.compile(".*/" + UNIQUE_ID + "_src_\\d+_spill_-?\\d+\\.[^/]+");
     private static final Pattern MERGE_PASS = Pattern.compile(".*/" + UNIQUE_ID + "/intermediate\\.\\d+");
@@ -20,17 +21,22 @@ final class SpillNames {
 
     private SpillNames() {}
 
+    /** Returns the id of the attempt whose input or output has {@code uniqueId}. */
+    static Optional<String> findAttemptId(String uniqueId) {
+        return findAttemptId(UNIQUE_ID_PATTERN, uniqueId);
+    }
+
     /** Returns the id of the attempt whose input needs {@code file}. */
     static Optional<String> findInputAttemptId(File file) {
-        Optional<String> id = findAttemptId(FETCHED_OR_MERGED_INPUT, file);
-        return id.isPresent() ? id : findAttemptId(MERGE_PASS, file);
+        Optional<String> id = findAttemptId(FETCHED_OR_MERGED_INPUT, file.getPath());
+        return id.isPresent() ? id : findAttemptId(MERGE_PASS, file.getPath());
     }
 
     /** Returns the id of the attempt whose final merge needs {@code file}. */
     static Optional<String> findOutputAttemptId(File file) {
         Matcher spill = OUTPUT_SPILL.matcher(file.getPath());
         if (!spill.matches()) {
-            return findAttemptId(MERGE_PASS, file);
+            return findAttemptId(MERGE_PASS, file.getPath());
         }
         return spill.group(2).equals("0") && isSorterFlushing() ? Optional.empty() : Optional.of(spill.group(1));
     }
@@ -45,8 +51,8 @@ final class SpillNames {
         return false;
     }
 
-    private static Optional<String> findAttemptId(Pattern pattern, File file) {
-        Matcher matcher = pattern.matcher(file.getPath());
+    private static Optional<String> findAttemptId(Pattern pattern, String text) {
+        Matcher matcher = pattern.matcher(text);
         return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
     }
 }

@@ -1,6 +1,7 @@
 package io.spongepool.tez;
 
 import static io.spongepool.agent.CallSite.Kind.FILTER_RESULT;
+import static io.spongepool.agent.CallSite.Kind.METHOD_ENTRY_WITH_RECEIVER;
 import static io.spongepool.agent.CallSite.Kind.REPLACE;
 
 import io.spongepool.agent.CallSite;
@@ -17,6 +18,7 @@ public final class TezAgent {
     private static final String LIBRARY = RUNTIME + "library/common/";
     private static final String TASK = RUNTIME + "LogicalIOProcessorRuntimeTask";
     private static final String UMBILICAL = RUNTIME + "api/impl/TezUmbilical";
+    private static final String MR_OUTPUT = "org/apache/tez/mapreduce/output/MROutput";
     private static final String ATTEMPT_ID = "Lorg/apache/tez/dag/records/TezTaskAttemptID;";
 
     /** A task gets the agent twice if the cluster's options have this jar and Hive's have the Hive agent. */
@@ -35,7 +37,7 @@ public final class TezAgent {
 
     private static RewritePlan createPlan() {
         CallSite orderedInputFileSystem = replaceFileSystem("getInputFileSystem");
-        return new VersionedPlan("Tez", "org.apache.tez/tez-runtime-library", "0.9", "0.10")
+        RewritePlan plan = new VersionedPlan("Tez", "org.apache.tez/tez-runtime-library", "0.9", "0.10")
                 .addTaskClass(LIBRARY + "sort/impl/ExternalSorter", replaceFileSystem("getSorterFileSystem"))
                 .addTaskClass(
                         LIBRARY + "writers/UnorderedPartitionedKVWriter",
@@ -60,6 +62,16 @@ public final class TezAgent {
                                 REPLACE,
                                 UMBILICAL + ".canCommit(" + ATTEMPT_ID + ")Z",
                                 HOOKS + "canCommit(L" + UMBILICAL + ";" + ATTEMPT_ID + ")Z"));
+        // An application that embeds Tez may omit tez-mapreduce.
+        if (ClassLoader.getSystemResource(MR_OUTPUT + ".class") != null) {
+            plan.addTaskClass(
+                    MR_OUTPUT,
+                    new CallSite(
+                            METHOD_ENTRY_WITH_RECEIVER,
+                            MR_OUTPUT + ".commit()V",
+                            HOOKS + "checkCommit(L" + RUNTIME + "api/AbstractLogicalOutput;)V"));
+        }
+        return plan;
     }
 
     private static CallSite replaceFileSystem(String hookName) {

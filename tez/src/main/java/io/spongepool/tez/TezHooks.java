@@ -18,6 +18,7 @@ import org.apache.tez.dag.records.TezTaskAttemptID;
 import org.apache.tez.runtime.LogicalIOProcessorRuntimeTask;
 import org.apache.tez.runtime.RuntimeTask;
 import org.apache.tez.runtime.api.AbstractLogicalInput;
+import org.apache.tez.runtime.api.AbstractLogicalOutput;
 import org.apache.tez.runtime.api.LogicalInput;
 import org.apache.tez.runtime.api.ProcessorContext;
 import org.apache.tez.runtime.api.TaskFailureType;
@@ -58,6 +59,13 @@ public final class TezHooks {
     public static boolean canCommit(TezUmbilical umbilical, TezTaskAttemptID id) throws IOException {
         checkAttempt(RUNNING_ATTEMPTS.get(id.toString()));
         return umbilical.canCommit(id);
+    }
+
+    /** A processor, such as Hive's, may commit an output without {@link #canCommit}, and in any thread. */
+    public static void checkCommit(AbstractLogicalOutput output) {
+        checkAttempt(SpillNames.findAttemptId(output.getContext().getUniqueIdentifier())
+                .map(RUNNING_ATTEMPTS::get)
+                .orElse(null));
     }
 
     /** Tez calls this after every outcome, and sends the attempt's final counters afterwards. */

@@ -34,6 +34,8 @@ public final class IgnoredFailureJob extends TezExampleBase {
     static final String MESSAGE = "The processor ignores ";
     static final String BLOCKED_PRODUCER_PROPERTY = "test.blocked-producer";
 
+    static final String DIRECT_COMMIT_PROPERTY = "test.direct-commit";
+
     /** The task whose index is in {@link #BLOCKED_PRODUCER_PROPERTY} first awaits the barrier. */
     public static final class BlockingTokenProcessor extends WordCount.TokenProcessor {
         public BlockingTokenProcessor(ProcessorContext context) {
@@ -73,6 +75,16 @@ public final class IgnoredFailureJob extends TezExampleBase {
                 }
             } catch (Throwable e) {
                 System.err.println(MESSAGE + ExceptionUtils.getRootCauseMessage(e));
+            }
+        }
+
+        @Override
+        protected void postOp() throws Exception {
+            if (getContext().getContainerConfiguration().getBoolean(DIRECT_COMMIT_PROPERTY, false)) {
+                // As Hive does: without canCommit.
+                ((MROutput) getOutputs().get("Output")).commit();
+            } else {
+                super.postOp();
             }
         }
     }

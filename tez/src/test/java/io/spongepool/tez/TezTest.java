@@ -104,13 +104,18 @@ class TezTest extends AbstractYarnTest {
 
     @Test
     void retriesOnLocalDiskWhenCommittingProcessorIgnoresLostData() throws Exception {
-        verifyRetryAfterIgnoredFailure(1);
+        verifyRetryAfterIgnoredFailure(1, false);
+    }
+
+    @Test
+    void commitsNothingWhenProcessorIgnoresLostDataAndSkipsCanCommit() throws Exception {
+        verifyRetryAfterIgnoredFailure(1, true);
     }
 
     @Test
     @Tag("long")
     void retriesOnLocalDiskWhenIntermediateProcessorIgnoresLostData() throws Exception {
-        verifyRetryAfterIgnoredFailure(2);
+        verifyRetryAfterIgnoredFailure(2, false);
     }
 
     @Test
@@ -180,11 +185,14 @@ class TezTest extends AbstractYarnTest {
         assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isZero();
     }
 
-    private void verifyRetryAfterIgnoredFailure(int summationCount) throws Exception {
+    private void verifyRetryAfterIgnoredFailure(int summationCount, boolean commitsDirectly) throws Exception {
         startClusters(configurePool(), 3);
         HadoopProcess client = startSession(
                 "output",
-                List.of(TezCluster.getAgentOption(), "-Dtez.am.task.max.failed.attempts=2"),
+                List.of(
+                        TezCluster.getAgentOption(),
+                        "-Dtez.am.task.max.failed.attempts=2",
+                        "-D" + IgnoredFailureJob.DIRECT_COMMIT_PROPERTY + "=" + commitsDirectly),
                 List.of("job " + IgnoredFailureJob.class.getName() + " " + input + " OUTPUT " + summationCount));
         loseDataAtBarrier(client);
 
