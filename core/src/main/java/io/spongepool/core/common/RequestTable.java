@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,18 @@ public final class RequestTable {
 
     private final NodeContext context;
     private final Map<Long, Request> requests = new LinkedHashMap<>();
+    private BiConsumer<NodeInfo, NodeInfo> unexpectedSenderListener = (expectedSender, sender) -> {};
     private long nextRequestId;
 
     public RequestTable(NodeContext context) {
         this.context = context;
         // A reply to the previous process must not match a request of this one.
         this.nextRequestId = context.environment.random().nextLong() >>> 2;
+    }
+
+    /** {@code listener} receives the expected and the actual sender of each reply that is dropped for its sender. */
+    public void setUnexpectedSenderListener(BiConsumer<NodeInfo, NodeInfo> listener) {
+        unexpectedSenderListener = listener;
     }
 
     /** Sends a request that only {@code receiver} may answer, not another machine that took over its address. */
@@ -60,6 +67,7 @@ public final class RequestTable {
         } else {
             reply.release();
             request.handler().onReply(null);
+            unexpectedSenderListener.accept(request.expectedSender(), sender);
         }
     }
 

@@ -21,6 +21,12 @@ final class Lease {
 
     long expiryNanos;
 
+    /** The owner's {@code lease.duration} as the metadata log has it, or 0 if it has none. */
+    int loggedMillis;
+
+    /** When to tell the owner next that its renewal is overdue. */
+    long reminderNanos;
+
     /** The owner has resolved every put below this sequence number, so such a put is a late duplicate. */
     long horizon;
 

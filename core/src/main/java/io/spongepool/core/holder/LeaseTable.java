@@ -22,6 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The leases of all owners: renewal, reconciliation, expiry and recovery. */
 final class LeaseTable {
+    /** Above the longest renewal interval, 5 s. */
+    private static final long MAX_REMINDER_DELAY_NANOS = 8 * Durations.SECOND;
+
+    private static final long REMINDER_INTERVAL_NANOS = Durations.SECOND;
+
+    /**
+     * A lease's duration is logged as the release of the copy {@code DURATION_SEQUENCE_BASE + leaseMillis}. No owner
+     * reaches these sequence numbers, so earlier releases ignore the record, and the log needs no new version.
+     */
+    private static final long DURATION_SEQUENCE_BASE = Long.MAX_VALUE - Integer.MAX_VALUE;
+
     private final NodeContext context;
     private final HeldCopyStore store;
     private final Map<Long, Lease> leases = new LinkedHashMap<>();
@@ -57,7 +68,15 @@ final class LeaseTable {
         context.ticker.markActive();
         Lease lease = leases.computeIfAbsent(ownerId, Lease::new);
         lease.owner = owner;
-        lease.expiryNanos = context.getRunningNanos() + leaseMillis * Durations.MILLISECOND;
+        long durationNanos = leaseMillis * Durations.MILLISECOND;
+        lease.expiryNanos = context.getRunningNanos() + durationNanos;
+        lease.reminderNanos = context.getRunningNanos() + Math.min(MAX_REMINDER_DELAY_NANOS, durationNanos / 3);
+        if (leaseMillis > 0
+                && leaseMillis != lease.loggedMillis
+                && context.environment.metadataLog().canGrow()) {
+            lease.loggedMillis = leaseMillis;
+            context.appendRecord(createDurationRecord(lease));
+        }
         return lease;
     }
 
@@ -116,6 +135,7 @@ final class LeaseTable {
         for (Iterator<Lease> iterator = leases.values().iterator(); iterator.hasNext(); ) {
             Lease lease = iterator.next();
             if (lease.expiryNanos >= context.getRunningNanos()) {
+                remindOwnerIfOverdue(lease);
                 continue;
             }
             iterator.remove();
@@ -130,6 +150,21 @@ final class LeaseTable {
         }
     }
 
+    /**
+     * The owner may be unable to dial this node, or know it under a previous identity. The message opens a connection from
+     * this side, and does not extend the lease.
+     */
+    private void remindOwnerIfOverdue(Lease lease) {
+        if (lease.owner != null && !lease.copies.isEmpty() && lease.reminderNanos <= context.getRunningNanos()) {
+            lease.reminderNanos = context.getRunningNanos() + REMINDER_INTERVAL_NANOS;
+            context.send(lease.owner, new PeerMessage.Evict(lease.ownerId, List.of()));
+        }
+    }
+
+    private static LogRecord createDurationRecord(Lease lease) {
+        return new LogRecord.CopyFreed(lease.ownerId, DURATION_SEQUENCE_BASE + lease.loggedMillis);
+    }
+
     void replay(LogRecord record) {
         if (record instanceof LogRecord.CopyStored stored) {
             Lease lease = leases.computeIfAbsent(stored.ownerId(), Lease::new);
@@ -137,21 +172,30 @@ final class LeaseTable {
             copy.address = stored.address();
             lease.copies.put(copy.sequence, copy);
         } else if (record instanceof LogRecord.CopyFreed freed) {
-            leases.computeIfAbsent(freed.ownerId(), Lease::new).copies.remove(freed.sequence());
+            Lease lease = leases.computeIfAbsent(freed.ownerId(), Lease::new);
+            if (freed.sequence() > DURATION_SEQUENCE_BASE) {
+                lease.loggedMillis = (int) (freed.sequence() - DURATION_SEQUENCE_BASE);
+            } else {
+                lease.copies.remove(freed.sequence());
+            }
         }
     }
 
     void finishRecovery() {
-
         for (Lease lease : leases.values()) {
-            lease.expiryNanos = context.getRunningNanos()
-                    + context.settings.getLeaseDuration().toNanos();
+            long durationNanos = lease.loggedMillis > 0
+                    ? lease.loggedMillis * Durations.MILLISECOND
+                    : context.settings.getLeaseDuration().toNanos();
+            lease.expiryNanos = context.getRunningNanos() + durationNanos;
             lease.copies.values().removeIf(copy -> !store.restore(copy));
         }
     }
 
     void writeSnapshot(Consumer<LogRecord> output) {
         for (Lease lease : leases.values()) {
+            if (lease.loggedMillis > 0) {
+                output.accept(createDurationRecord(lease));
+            }
             lease.copies.values().stream()
                     .filter(HeldCopy::isStored)
                     .map(HeldCopy::toRecord)

@@ -145,7 +145,10 @@ public sealed interface PeerMessage {
     record Inventory(long requestId, Load load, long end, List<Long> sequences, List<Long> memorySequences)
             implements Reply {}
 
-    /** Asks an owner to move copies off the sender. It has no answer; the holder repeats it. */
+    /**
+     * Asks an owner to move copies off the sender. Without {@code sequences}, it says that a renewal is overdue. It has no
+     * answer; the holder repeats it.
+     */
     record Evict(long ownerId, List<Long> sequences) implements PeerMessage {}
 
     /** Renews the owner's clean copies in the given groups, and frees its others. It has no answer. */

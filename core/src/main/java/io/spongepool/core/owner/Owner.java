@@ -172,6 +172,9 @@ public final class Owner {
 
     public void onEvict(NodeInfo sender, PeerMessage.Evict evict) {
         if (evict.ownerId() == identity.getOwnerId()) {
+            if (evict.sequences().isEmpty()) {
+                holders.getOrCreate(sender).getLease().requestReconciliation();
+            }
             relocator.onEvict(holders.getOrCreate(sender), evict.sequences());
         }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata log. It interprets the records independently of the core, to check every commit and delete. */
 public final class SimulatedLog implements MetadataLog {
@@ -116,6 +117,10 @@ public final class SimulatedLog implements MetadataLog {
     private void commitChunks(FileKey key, List<LogRecord.ChunkState> chunks, boolean stripe) {
         FileState file = files.computeIfAbsent(key, unused -> new FileState(new HashMap<>(), new HashMap<>()));
         List<Integer> indexes = chunks.stream().map(LogRecord.ChunkState::index).toList();
+        // A holder's new machine id can join two members, which no placement could prevent. A snapshot repeats that.
+        boolean renamed = !stripe
+                && chunks.size() == 1
+                && isRenamed(file.locations().get(indexes.get(0)), chunks.get(0).location());
         for (LogRecord.ChunkState chunk : chunks) {
             Location previous = file.locations().put(chunk.index(), chunk.location());
             if (previous != null) {
@@ -130,6 +135,9 @@ public final class SimulatedLog implements MetadataLog {
                     "P1: a remote chunk of {0} has no parity",
                     key);
         }
+        if (renamed || compacting) {
+            return;
+        }
         for (int index : stripe ? indexes.subList(0, 1) : indexes) {
             Set<String> machines = new HashSet<>();
             for (int member : file.stripes().getOrDefault(index, List.of())) {
@@ -141,6 +149,13 @@ public final class SimulatedLog implements MetadataLog {
                 }
             }
         }
+    }
+
+    private static boolean isRenamed(@Nullable Location previous, Location current) {
+        return previous instanceof Location.Remote before
+                && current instanceof Location.Remote after
+                && before.sequence() == after.sequence()
+                && !before.holder().equals(after.holder());
     }
 
     private void removeFile(FileKey key) {

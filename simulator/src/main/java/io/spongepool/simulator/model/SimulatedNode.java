@@ -45,7 +45,9 @@ public final class SimulatedNode implements EventLog {
     private static final boolean TRACE = Boolean.getBoolean("spongepool.trace");
 
     public final EventQueue queue;
-    public final NodeInfo info;
+    /** A test may change the machine id and the rack while the node is down. */
+    public NodeInfo info;
+
     public final CoreSettings settings;
     public final Hardware hardware;
     public final SimulatedMemory localMemory;

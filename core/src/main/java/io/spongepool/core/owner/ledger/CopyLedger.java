@@ -10,6 +10,7 @@ import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.owner.session.Stripe;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.TierBytes;
@@ -34,6 +35,8 @@ public final class CopyLedger {
     private final List<Chunk> restagedChunks = new ArrayList<>();
     /** Other local chunks that must move: stripe members on tmpfs, and chunks that their disk has refused. */
     private final Set<Chunk> misplacedChunks = new LinkedHashSet<>();
+
+    private final Set<Chunk> colocatedChunks = new LinkedHashSet<>();
 
     private final NodeContext context;
     private final Capacity capacity;
@@ -130,6 +133,18 @@ public final class CopyLedger {
         context.appendRecord(chunk.getFile().toRecord(List.of(chunk)));
     }
 
+    /** Records that the holder of {@code chunk} now has the identity in {@code location}. */
+    void changeHolder(Chunk chunk, Location.Remote location) {
+        unregisterChunk(chunk);
+        commitInPlace(chunk, location);
+        registerChunk(chunk);
+    }
+
+    /** Returns the chunks that must move because another member of their stripe is on their machine. */
+    public Set<Chunk> getColocatedChunks() {
+        return colocatedChunks;
+    }
+
     /** Moves the next of {@link #unstagedChunks} to staging, in place. Returns null if none is due. */
     public @Nullable Chunk restageNextChunk() {
         if (unstagedChunks.isEmpty()) {
@@ -150,6 +165,7 @@ public final class CopyLedger {
 
     /** Adds a chunk to the indexes of its committed location. */
     public void registerChunk(Chunk chunk) {
+        updateColocatedChunks(chunk);
         if (chunk.getLocation() instanceof Location.Remote remote) {
             holders.getOrCreate(remote.holder()).getLease().addCopy(remote.sequence(), chunk);
         } else if (chunk.getLocation() instanceof Location.LocalMemory) {
@@ -160,6 +176,17 @@ public final class CopyLedger {
                             slot.address(),
                             chunk.getSlotBytes(),
                             () -> commitInPlace(chunk, new Location.LocalDisk(slot.address(), false)));
+        }
+    }
+
+    private void updateColocatedChunks(Chunk chunk) {
+        Stripe stripe = chunk.getStripe();
+        if (stripe != null && stripe.sharesMachine(chunk)) {
+            colocatedChunks.add(chunk);
+        } else if (stripe != null && !colocatedChunks.isEmpty()) {
+            stripe.getMembers().stream()
+                    .filter(member -> !stripe.sharesMachine(member))
+                    .forEach(colocatedChunks::remove);
         }
     }
 
@@ -239,6 +266,7 @@ public final class CopyLedger {
         }
         misplacedChunks.remove(chunk);
         unstagedChunks.remove(chunk);
+        colocatedChunks.remove(chunk);
     }
 
     private void chargeCopy(Chunk chunk, Location location, int slotBytes, long sign) {

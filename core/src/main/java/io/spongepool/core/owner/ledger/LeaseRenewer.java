@@ -51,7 +51,14 @@ public final class LeaseRenewer {
     public void onTick() {
         long intervalNanos = getIntervalNanos(context.settings);
         long now = context.getNanos();
+        // A holder that stays unreachable may have returned under another address, which a sample has supplied.
+        boolean searching = holders.getHolders().stream()
+                .anyMatch(holder -> holder.isUnreachableFor(RequestTable.CONTROL_TIMEOUT_NANOS, context)
+                        && !holder.getLease().getCopies().isEmpty());
         for (RemoteHolder holder : holders.getHolders()) {
+            if (searching) {
+                holder.getLease().requestFirstReconciliation();
+            }
             if (holder.getLease().isRenewalDue(now, intervalNanos)) {
                 holder.getLease().startRenewal(now, identity.peekSequence());
                 renewLease(holder, 0);
@@ -102,8 +109,24 @@ public final class LeaseRenewer {
         });
         for (long sequence : inventory.sequences()) {
             if (!holder.getLease().getCopies().containsKey(sequence)) {
-                deletes.deleteCopy(holder, sequence);
+                resolveExtraCopy(holder, sequence, memorySequences.contains(sequence));
             }
         }
+    }
+
+    /** Each sequence number is sent to one holder only, so a holder that has another's copy is that holder. */
+    private void resolveExtraCopy(RemoteHolder holder, long sequence, boolean inMemory) {
+        for (RemoteHolder previous : holders.getHolders()) {
+            Chunk chunk = previous.getLease().getCopies().get(sequence);
+            if (chunk != null) {
+                ledger.changeHolder(chunk, new Location.Remote(holder.getNode(), sequence, inMemory));
+                return;
+            }
+            if (previous != holder && previous.getLease().isUnresolved(sequence)) {
+                holder.getLease().markUnreconciled();
+                return;
+            }
+        }
+        deletes.deleteCopy(holder, sequence);
     }
 }

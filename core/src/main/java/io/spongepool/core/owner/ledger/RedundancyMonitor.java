@@ -66,6 +66,7 @@ public final class RedundancyMonitor {
                         missingChunks.addAll(holder.getLease().getCopies().values()));
         Map<@Nullable Stripe, Integer> missingCounts = new HashMap<>();
         missingChunks.forEach(chunk -> missingCounts.merge(chunk.getStripe(), 1, Integer::sum));
+        ledger.getColocatedChunks().forEach(chunk -> missingCounts.putIfAbsent(chunk.getStripe(), 0));
         degradedStripeCount = missingCounts.size();
         unreadableBytesByFile.clear();
         long repairableBytes = 0;

@@ -22,6 +22,7 @@ public final class HolderLease {
 
     private long reconciledSequenceLimit;
     private boolean renewing;
+    private boolean renewalStarted;
     private long lastRenewalNanos = Durations.NEVER;
 
     /** Returns a view of the committed copies, by sequence number. */
@@ -77,11 +78,28 @@ public final class HolderLease {
         lastRenewalNanos = Durations.NEVER;
     }
 
+    /** Keeps the periodic renewals going for a copy that may yet be committed. */
+    public void markUnreconciled() {
+        unreconciled = true;
+    }
+
+    /** Requests a renewal even if no copy is known, because the holder may have some under another identity. */
+    public void requestReconciliation() {
+        unreconciled = true;
+        requestRenewal();
+    }
+
+    /** Like {@link #requestReconciliation}, unless a renewal has ever started. */
+    public void requestFirstReconciliation() {
+        unreconciled |= !renewalStarted;
+    }
+
     public void startRenewal(long nowNanos, long nextSequence) {
         renewingSequenceLimit = getResolvedSequenceLimit(nextSequence);
         lastRenewalNanos = nowNanos;
         unreconciled = !unresolvedSequences.isEmpty();
         renewing = true;
+        renewalStarted = true;
     }
 
     public void finishRenewal() {

@@ -32,6 +32,15 @@ public final class HolderTable {
         this.context = context;
         this.requests = requests;
         this.progress = progress;
+        requests.setUnexpectedSenderListener(this::onUnexpectedSender);
+    }
+
+    /** A holder that has restarted with another rack or machine id still has its copies. */
+    private void onUnexpectedSender(NodeInfo expectedSender, NodeInfo sender) {
+        RemoteHolder expected = holders.get(expectedSender);
+        if (expected != null && !expected.getLease().getCopies().isEmpty()) {
+            getOrCreate(sender).getLease().requestReconciliation();
+        }
     }
 
     public RemoteHolder getOrCreate(NodeInfo node) {

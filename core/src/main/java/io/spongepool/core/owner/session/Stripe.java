@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Data chunks of one file and, last, their parity. No two members are on the same remote machine. */
+/** Data chunks of one file and, last, their parity. No two members are placed on the same remote machine. */
 public final class Stripe {
     private final List<Chunk> members;
 
@@ -44,6 +44,20 @@ public final class Stripe {
             }
         }
         return machines;
+    }
+
+    /** Returns whether {@code chunk} is on the remote machine of another member, as after a change of machine.id. */
+    public boolean sharesMachine(Chunk chunk) {
+        if (chunk.getLocation() instanceof Location.Remote remote) {
+            for (Chunk member : members) {
+                if (member != chunk
+                        && member.getLocation() instanceof Location.Remote other
+                        && other.holder().machineId().equals(remote.holder().machineId())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     public LogRecord toRecord() {

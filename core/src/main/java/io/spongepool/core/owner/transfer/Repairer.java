@@ -59,6 +59,7 @@ public final class Repairer {
         if (queue.isEmpty() && context.getNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS) {
             lastScanNanos = context.getNanos();
             queue.addAll(ledger.getDamagedChunks());
+            queue.addAll(ledger.getColocatedChunks());
             for (RemoteHolder holder : holders.getHolders()) {
                 if (isOverdue(holder)) {
                     queue.addAll(holder.getLease().getCopies().values());
@@ -122,6 +123,7 @@ public final class Repairer {
 
     private boolean needsRepair(Chunk chunk) {
         return chunk.isDamaged()
+                || ledger.getColocatedChunks().contains(chunk)
                 || (chunk.getLocation() instanceof Location.Remote remote
                         && isOverdue(holders.getOrCreate(remote.holder())));
     }
