@@ -42,13 +42,16 @@ final class CredentialsCommand {
 
     @Command(name = "finish", description = "Stop trusting the old credentials.")
     void finishRotation() throws IOException {
-        CredentialFiles.finishRotation(directory);
-        completeStep("That completes the rotation.");
+        completeStep(
+                CredentialFiles.finishRotation(directory)
+                        ? "That completes the rotation."
+                        : "No rotation was in progress, so this step has retired no key.");
     }
 
     private void completeStep(String nextStep) throws IOException {
         transferOwnership(directory, directory);
-        System.out.println("Copy " + directory + " to every worker and restart the nodes one at a time. " + nextStep);
+        System.out.println("Copy node.pem and trusted.pem from " + directory
+                + " to every worker and restart the nodes one at a time. " + nextStep);
     }
 
     /** Gives the private files to the owner of {@code reference}: the node could not read files that root wrote. */

@@ -12,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * Generates and rotates a cluster's credential directory. Nodes that are one rotation step apart accept each other, so
@@ -43,7 +44,7 @@ public final class CredentialFiles {
     public static void prepareRotation(Path directory) throws IOException {
         List<X509Certificate> authorities = PemFile.readCertificates(directory.resolve(TRUSTED_FILE));
         Path nextFile = directory.resolve(NEXT_FILE);
-        if (!Files.exists(nextFile)) {
+        if (!hasPreparedCredentials(directory)) {
             CertificateIssuer.issueCredentials(nextFile, Instant.now());
         }
         PemFile.writeFile(
@@ -57,19 +58,49 @@ public final class CredentialFiles {
     /** Step 2: makes the next credentials the active ones. The previous CA stays trusted. */
     public static void activateRotation(Path directory) throws IOException {
         Path nextFile = directory.resolve(NEXT_FILE);
-        if (!Files.exists(nextFile)) {
-            throw new IOException("No rotation is prepared: " + nextFile + " does not exist");
+        if (!hasPreparedCredentials(directory)) {
+            throw new IOException("No rotation is prepared: " + nextFile
+                    + (Files.exists(nextFile) ? " is left from an earlier rotation" : " does not exist"));
         }
         Credentials.load(nextFile, directory.resolve(TRUSTED_FILE));
         Files.move(nextFile, directory.resolve(NODE_FILE), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    /** Step 3: trusts only the CA of the active credentials. Idempotent. */
-    public static void finishRotation(Path directory) throws IOException {
-        if (Files.exists(directory.resolve(NEXT_FILE))) {
-            throw new IOException("The rotation in " + directory + " is prepared but not activated");
+    /** Step 3: trusts only the CA of the active credentials, and returns whether that removed another. Idempotent. */
+    public static boolean finishRotation(Path directory) throws IOException {
+        List<X509Certificate> authorities = PemFile.readCertificates(directory.resolve(TRUSTED_FILE));
+        int activeIndex = findAuthorityIndex(directory.resolve(NODE_FILE), authorities);
+        if (activeIndex >= 0 && activeIndex < authorities.size() - 1) {
+            throw new IOException("The rotation in " + directory + " is prepared but not activated: " + NODE_FILE
+                    + " is not from the last CA in " + TRUSTED_FILE);
         }
         trustOnlyActiveAuthority(directory);
+        Files.deleteIfExists(directory.resolve(NEXT_FILE));
+        return authorities.size() > 1;
+    }
+
+    /**
+     * Copies of the directory keep the {@code next.pem} of earlier rotations, whose key is active or retired. Step 1
+     * appends each CA to the trusted ones, so only credentials of the last CA can be new.
+     */
+    private static boolean hasPreparedCredentials(Path directory) throws IOException {
+        Path nextFile = directory.resolve(NEXT_FILE);
+        List<X509Certificate> authorities = PemFile.readCertificates(directory.resolve(TRUSTED_FILE));
+        int lastIndex = authorities.size() - 1;
+        return Files.exists(nextFile)
+                && findAuthorityIndex(nextFile, authorities) == lastIndex
+                && findAuthorityIndex(directory.resolve(NODE_FILE), authorities) != lastIndex;
+    }
+
+    /** Returns the index of the last of {@code authorities} that has issued a certificate in {@code file}, or -1. */
+    private static int findAuthorityIndex(Path file, List<X509Certificate> authorities) throws IOException {
+        List<X500Principal> subjects = authorities.stream()
+                .map(X509Certificate::getSubjectX500Principal)
+                .toList();
+        return PemFile.readCertificates(file).stream()
+                .mapToInt(certificate -> subjects.lastIndexOf(certificate.getIssuerX500Principal()))
+                .max()
+                .orElse(-1);
     }
 
     private static void trustOnlyActiveAuthority(Path directory) throws IOException {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialsTest {
     @TempDir
@@ -84,6 +85,44 @@ class CredentialsTest {
         assertThatIOException()
                 .isThrownBy(() -> CredentialFiles.finishRotation(directory))
                 .withMessageContaining("not activated");
+    }
+
+    /** A worker's copy of the directory keeps the next.pem of the first rotation, which ran on another worker. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void rotationIgnoresNextCredentialsOfEarlierRotation(int rotationCount) throws IOException {
+        Path nextFile = directory.resolve("next.pem");
+        CredentialFiles.prepareRotation(directory);
+        String staleCredentials = Files.readString(nextFile);
+        for (int index = 0; index < rotationCount; index++) {
+            rotateCredentials();
+        }
+        String activeCredentials = Files.readString(nodeFile);
+        Files.writeString(nextFile, staleCredentials);
+        assertThatIOException()
+                .isThrownBy(() -> CredentialFiles.activateRotation(directory))
+                .withMessageContaining("earlier rotation");
+        rotateCredentials();
+        assertThat(Files.readString(nodeFile)).isNotIn(staleCredentials, activeCredentials);
+        Files.writeString(nodeFile, activeCredentials);
+        assertLoadFails("not valid under the CAs");
+    }
+
+    @Test
+    void finishReportsSuccessOnlyIfItRetiresKey() throws IOException {
+        assertThat(CredentialFiles.finishRotation(directory)).isFalse();
+        CredentialFiles.prepareRotation(directory);
+        // The other workers get only node.pem and trusted.pem.
+        Files.delete(directory.resolve("next.pem"));
+        assertThatIOException()
+                .isThrownBy(() -> CredentialFiles.finishRotation(directory))
+                .withMessageContaining("not activated");
+    }
+
+    private void rotateCredentials() throws IOException {
+        CredentialFiles.prepareRotation(directory);
+        CredentialFiles.activateRotation(directory);
+        assertThat(CredentialFiles.finishRotation(directory)).isTrue();
     }
 
     @ParameterizedTest
