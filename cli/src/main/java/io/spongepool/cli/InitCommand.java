@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,8 @@ final class InitCommand implements Callable<Integer> {
             NodeConfig.validateText(configFile, text);
             Files.createDirectories(directory);
             Files.writeString(configFile, text, StandardOpenOption.CREATE_NEW);
+            // The node may run as another user, whatever the caller's umask is. The file has no secrets.
+            Files.setPosixFilePermissions(configFile, PosixFilePermissions.fromString("rw-r--r--"));
             System.out.println("Wrote " + configFile);
         } else if (settings.isEmpty()) {
             System.out.println("Kept " + configFile);
