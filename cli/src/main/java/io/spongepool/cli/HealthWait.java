@@ -29,11 +29,16 @@ final class HealthWait {
     void waitUntilHealthy(Duration timeout) throws IOException, InterruptedException {
         long progressNanos = System.nanoTime();
         long messageNanos = progressNanos;
-        long minRemainingWork = Long.MAX_VALUE;
+        long minRemainingWork = 0;
+        long maxRemainingWork = 0;
         String previousMessage = "";
         for (HealthVerdict verdict = fetchVerdict(); !verdict.obstacles().isEmpty(); verdict = fetchVerdict()) {
             long nowNanos = System.nanoTime();
-            if (verdict.remainingWork() > 0 && verdict.remainingWork() < minRemainingWork) {
+            if (verdict.remainingWork() > maxRemainingWork) {
+                // Members answer one by one, and a verification can add repairs. Progress counts from the peak.
+                maxRemainingWork = verdict.remainingWork();
+                minRemainingWork = maxRemainingWork;
+            } else if (verdict.remainingWork() > 0 && verdict.remainingWork() < minRemainingWork) {
                 minRemainingWork = verdict.remainingWork();
                 progressNanos = nowNanos;
             }

@@ -35,12 +35,17 @@ final class StatusFixture {
     private Roster storedRoster = new Roster(0, List.of());
 
     StatusFixture(long seed, int nodeCount) {
+        this(seed, nodeCount, List.of("n0"), 0);
+    }
+
+    /** The owner gets a pool of {@code ownerBytes}, and a disk of twice that. */
+    StatusFixture(long seed, int nodeCount, List<String> seeds, long ownerBytes) {
         queue = new EventQueue(seed);
         network = new SimulatedNetwork(queue);
-        NodeParameters settings = new NodeParameters(
-                List.of("n0"), CHUNK_BYTES, 2, 8, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, RATE);
+        NodeParameters settings =
+                new NodeParameters(seeds, CHUNK_BYTES, 2, 8, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, RATE);
         for (int index = 0; index < nodeCount; index++) {
-            long bytes = index == nodeCount - 1 ? 0 : 100L * CHUNK_BYTES;
+            long bytes = index == nodeCount - 1 ? ownerBytes : 100L * CHUNK_BYTES;
             nodes.add(new SimulatedNode(
                     queue,
                     network,

@@ -28,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The members are those that any tracker lists or remembers, and the owners of any member's held chunks.
+ *   <li>Each member verifies the copies that it stores, unless it has done so recently.
  *   <li>The proof starts when all members have answered or timed out, and again whenever one restarts or falls silent.
- *   <li>Each member compares its chunks with its holders' inventories, and confirms that nothing is missing.
+ *   <li>Each member compares its chunks with its holders' inventories, fetches a payload from each holder, and confirms
+ *       that nothing is missing.
  *   <li>A member that cannot be asked, such as one of peer protocol 1, must report no degraded stripe to a tracker for
  *       longer than a lease renewal takes.
  *   <li>A silent member is ignored only if every other member has answered, and none of them holds its chunks.
@@ -172,8 +174,7 @@ final class HealthCheck {
 
             } else if (answer != null && answer.held().unverifiedCount() > 0) {
                 obstacles.add(member.getAddress() + " is verifying "
-                        + Text.formatCount(answer.held().unverifiedCount(), "chunk")
-                        + " after a restart or a disk error");
+                        + Text.formatCount(answer.held().unverifiedCount(), "chunk"));
             }
         }
         return obstacles;
@@ -188,6 +189,10 @@ final class HealthCheck {
                 obstacles.add(obstacle);
             }
         }
+        ReportedObstacles.streamMissingSeeds(context, currentView).forEach(obstacles::add);
+        ReportedObstacles.streamUnreachableHolders(currentView).forEach(obstacles::add);
+        ReportedObstacles.streamHoldersOfUnknownOwners(currentView, membership.hasUnexplainedLeaseExpiry())
+                .forEach(obstacles::add);
         Roster roster = currentView.roster();
         // If no other holder names its owners, a new tracker must outlast a restart and a cached DNS entry.
         long requiredNanos =

@@ -167,7 +167,9 @@ final class Admission {
 
     private long getLendableMemoryBytes() {
         long usedBytes = capacity.getLentBytes() + context.environment.disk().getFreedPoolBytes();
-        return context.metadata.canHoldChunk() ? Math.max(0, reclaimer.getAdmissionLimitBytes() - usedBytes) : 0;
+        return context.metadata.canHoldChunk() && context.environment.network().acceptsConnections()
+                ? Math.max(0, reclaimer.getAdmissionLimitBytes() - usedBytes)
+                : 0;
     }
 
     private long getDiskFreeBytes() {
@@ -180,7 +182,9 @@ final class Admission {
     }
 
     private boolean canHoldChunk() {
+        // A restarted owner must be able to connect to its holders.
         return !reclaimer.isDraining()
+                && context.environment.network().acceptsConnections()
                 && context.metadata.canHoldChunk()
                 && context.environment.metadataLog().canGrow();
     }

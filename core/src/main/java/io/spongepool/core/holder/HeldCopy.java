@@ -23,7 +23,7 @@ final class HeldCopy {
     boolean inMemory;
     /** The copy existed when a pass of {@link Scrubber} started. */
     boolean seenByScrubber;
-    /** The last read failed or timed out. */
+    /** The last read failed or timed out, or the directory has failed. */
     boolean unreadable;
     /** The disk has refused the copy, which exists only until the kernel drops its pages. */
     boolean writeBackFailed;

@@ -117,7 +117,8 @@ final class HeldCopyStore {
         }
         Callback<Payload> completion = Callback.of(
                 data -> {
-                    copy.unreadable = false;
+                    // In a failed directory, only the page cache can have had the bytes.
+                    copy.unreadable = copy.isStored() && disk.isInFailedDirectory(copy.address);
                     callback.onSuccess(data);
                 },
                 failure -> {

@@ -97,7 +97,7 @@ public final class Reclaimer {
     }
 
     void requestProgress() {
-        if (draining) {
+        if (needsMoves()) {
             progress.request();
         }
     }
@@ -180,8 +180,13 @@ public final class Reclaimer {
         return Math.max(0, capacity.getLentMemory().getUsedBytes() - getAdmissionLimitBytes());
     }
 
+    /** An owner that restarts must be able to connect to the holders of its chunks. */
+    private boolean needsMoves() {
+        return draining || !context.environment.network().acceptsConnections();
+    }
+
     private void requestAllMoves() {
-        if (draining) {
+        if (needsMoves()) {
             leases.getLeases().forEach(this::requestMoves);
         }
     }

@@ -3,6 +3,7 @@ package io.spongepool.core.holder;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.VerificationSchedule;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayDeque;
@@ -10,8 +11,8 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Verifies held copies, one at a time: all of them after a restart or a disk error, and long-held ones periodically. No
- * task reads parity, so nothing else finds its loss before a rebuild needs it. A read error is no evidence of a loss:
+ * Verifies held copies, one at a time: all of them after a restart or a disk error and for a health check, and
+ * long-held ones periodically. No task reads parity, so nothing else finds its loss before a rebuild needs it. A read error is no evidence of a loss:
  * the copy leaves the inventory, and stays until it is readable again or its owner has repaired it. See
  * journal/storage-faults.md.
  */
@@ -32,6 +33,7 @@ final class Scrubber {
     private final Queue<HeldCopy> suspectCopies = new ArrayDeque<>();
     private final Queue<HeldCopy> unreadableCopies = new ArrayDeque<>();
     private final Queue<HeldCopy> longHeldCopies = new ArrayDeque<>();
+    private final VerificationSchedule schedule = new VerificationSchedule();
     private boolean reading;
     private int failedDirectoryCount;
     private long retryNanos;
@@ -49,13 +51,20 @@ final class Scrubber {
     void onTick() {
         int previousCount = failedDirectoryCount;
         failedDirectoryCount = context.environment.disk().countFailedDirectories();
-        store.diskSuspect |= failedDirectoryCount > previousCount;
+        if (failedDirectoryCount > previousCount) {
+            store.diskSuspect = true;
+            // Their repair must not wait for the reads of the other directories' copies.
+            listStoredCopies()
+                    .forEach(copy ->
+                            copy.unreadable |= context.environment.disk().isInFailedDirectory(copy.address));
+        }
         boolean busy = updateTraffic();
         if (reading) {
             return;
         }
         if (store.diskSuspect) {
             store.diskSuspect = false;
+            schedule.startPass(context.getNanos());
             suspectCopies.addAll(listStoredCopies());
             unreadableCopies.clear();
         } else if (context.getNanos() >= retryNanos) {
@@ -68,7 +77,12 @@ final class Scrubber {
         }
     }
 
-    /** Returns an upper bound on the copies that have not been read since the last restart or disk error. */
+    /** Verifies all copies, unless that is in progress or recent. */
+    void requestVerification() {
+        store.diskSuspect |= leases.countCopies() > 0 && schedule.isPassDue(context.getNanos());
+    }
+
+    /** Returns an upper bound on the copies that have not been read since the last restart, disk error or request. */
     int countPendingCopies() {
         return store.diskSuspect ? (int) leases.countCopies() : suspectCopies.size();
     }
@@ -82,6 +96,8 @@ final class Scrubber {
                 context.schedule(
                         Math.min(context.getNanos() - startNanos, Durations.SECOND), this::verifyNextSuspectCopy);
             });
+        } else {
+            schedule.finishPass(context.getNanos());
         }
     }
 

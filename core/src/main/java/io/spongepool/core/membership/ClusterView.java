@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
  * What the trackers know together. A member is silent only if it reports to none of them.
  *
  * @param roster null if all trackers use peer protocol 1, and so forget silent members
+ * @param unansweredSeeds the seeds that have not contributed
  */
 public record ClusterView(
-        List<NodeSummary> members, @Nullable Roster roster) {
-    static ClusterView mergeReplies(List<PeerMessage.SummaryReply> replies) {
+        List<NodeSummary> members, @Nullable Roster roster, List<String> unansweredSeeds) {
+    public ClusterView(List<NodeSummary> members, @Nullable Roster roster) {
+        this(members, roster, List.of());
+    }
+
+    static ClusterView mergeReplies(List<PeerMessage.SummaryReply> replies, List<String> unansweredSeeds) {
         Map<String, NodeSummary> members = new LinkedHashMap<>();
         Map<String, SilentMember> silentMembers = new LinkedHashMap<>();
         long historyMillis = -1;
@@ -36,7 +41,8 @@ public record ClusterView(
         members.keySet().forEach(silentMembers::remove);
         return new ClusterView(
                 List.copyOf(members.values()),
-                historyMillis < 0 ? null : new Roster(historyMillis, List.copyOf(silentMembers.values())));
+                historyMillis < 0 ? null : new Roster(historyMillis, List.copyOf(silentMembers.values())),
+                List.copyOf(unansweredSeeds));
     }
 
     public List<SilentMember> listSilentMembers() {

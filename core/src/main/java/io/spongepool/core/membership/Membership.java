@@ -8,6 +8,7 @@ import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.message.Member;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.port.Network;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import java.util.ArrayList;
@@ -46,6 +47,8 @@ public final class Membership {
     private long trackerIncarnation;
     private long trackerFirstAnswerNanos;
     private boolean converged;
+    private int maxMemberCount = 1;
+    private long explainedLeaseExpiryCount;
 
     public Membership(NodeContext context, RequestTable requests, Supplier<NodeSummary> summarySupplier) {
         this.context = context;
@@ -54,6 +57,7 @@ public final class Membership {
         this.seeds = List.copyOf(context.settings.getSeeds());
         this.seedIndex = context.environment.random().nextInt(Math.max(1, seeds.size()));
         context.problems.addSource(this::listProblems);
+        context.problems.addSource(this::listRejectingSeeds);
     }
 
     public void setSampleListener(Consumer<List<Member>> listener) {
@@ -113,6 +117,15 @@ public final class Membership {
         }
     }
 
+    /** Returns whether a lease has expired on this node, and no member has joined or been dismissed since. */
+    public boolean hasUnexplainedLeaseExpiry() {
+        return context.metrics.get(Metric.EXPIRED_LEASES_TOTAL) > explainedLeaseExpiryCount;
+    }
+
+    public void acknowledgeLeaseExpiries() {
+        explainedLeaseExpiryCount = context.metrics.get(Metric.EXPIRED_LEASES_TOTAL);
+    }
+
     public void updateGauges() {
         context.metrics.set(Metric.KNOWN_MEMBERS, memberCount);
         context.metrics.set(Metric.TRACKER_SILENCE_SECONDS, getTrackerSilenceSeconds());
@@ -129,6 +142,16 @@ public final class Membership {
                         "No tracker has answered for " + getTrackerSilenceSeconds()
                                 + " s; check cluster.seeds and the log"))
                 : List.of();
+    }
+
+    private List<Problem> listRejectingSeeds() {
+        return seeds.stream()
+                .filter(seed -> context.environment.network().getDialFailure(seed) == Network.DialFailure.REJECTED)
+                .map(seed -> Problem.createWarning(
+                        "Seed handshake failed",
+                        "The TLS handshake with seed " + seed
+                                + " fails; both nodes need the same tls.enabled and credentials of the same cluster"))
+                .toList();
     }
 
     private void sampleIfOlderThan(long intervalNanos) {
@@ -157,6 +180,10 @@ public final class Membership {
         converged |= lastAnswerNanos - trackerFirstAnswerNanos
                 > context.settings.getReportInterval().toNanos() + Durations.SECOND;
         memberCount = Math.max(1, sample.memberCount());
+        if (memberCount > maxMemberCount) {
+            maxMemberCount = memberCount;
+            acknowledgeLeaseExpiries();
+        }
         List<Member> members = excludeSelf(sample);
         for (Member member : members) {
             view.remove(member.node().address());
@@ -180,6 +207,7 @@ public final class Membership {
 
         private final Callback<ClusterView> callback;
         private final List<PeerMessage.SummaryReply> replies = new ArrayList<>();
+        private final List<String> unansweredSeeds = new ArrayList<>(seeds);
         private int pendingCount = seeds.size();
         private boolean finished;
 
@@ -188,12 +216,14 @@ public final class Membership {
         }
 
         void sendRequests() {
-            seeds.forEach(seed -> requests.sendToSeed(seed, PeerMessage.SummaryRequest::new, this::onReply));
+            seeds.forEach(
+                    seed -> requests.sendToSeed(seed, PeerMessage.SummaryRequest::new, reply -> onReply(seed, reply)));
         }
 
-        private void onReply(PeerMessage.@Nullable Reply reply) {
+        private void onReply(String seed, PeerMessage.@Nullable Reply reply) {
             if (reply instanceof PeerMessage.SummaryReply summaries) {
                 replies.add(summaries);
+                unansweredSeeds.remove(seed);
                 context.schedule(GRACE_PERIOD_NANOS, this::finishQuery);
             }
             if (--pendingCount == 0) {
@@ -210,7 +240,7 @@ public final class Membership {
                 callback.onFailure(new Failure(
                         Failure.Kind.UNAVAILABLE, "No tracker answers; the seeds are " + String.join(", ", seeds)));
             } else {
-                callback.onSuccess(ClusterView.mergeReplies(replies));
+                callback.onSuccess(ClusterView.mergeReplies(replies, unansweredSeeds));
             }
         }
     }

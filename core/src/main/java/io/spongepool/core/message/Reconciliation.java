@@ -9,4 +9,7 @@ package io.spongepool.core.message;
  */
 public record Reconciliation(long ownerId, long sequenceMark, int pendingHolderCount, int degradedStripeCount) {
     public static final long NO_MARK = -1;
+
+    /** Like {@link #NO_MARK}, and has the receiver verify its copies. An older release only returns it as the mark. */
+    public static final long VERIFY_MARK = -2;
 }

@@ -4,6 +4,28 @@ import io.spongepool.core.message.PeerMessage;
 
 /** Best-effort delivery to other nodes. */
 public interface Network {
+    /** The title of the problem that a node reports while {@link #acceptsConnections} is false. */
+    String UNREACHABLE_TITLE = "Unreachable";
+
+    enum DialFailure {
+        /** Nothing is known about the other host. */
+        UNKNOWN,
+        /** The host is up, and no process listens on the port. */
+        REFUSED,
+        /** A process listens on the port, and the TLS handshake fails. */
+        REJECTED
+    }
+
     /** Sends or drops {@code message}, without blocking. {@code address} may be this node's, or an alias of a node. */
     void send(String address, PeerMessage message);
+
+    /** Returns false while other nodes are known to fail to connect to this one. */
+    default boolean acceptsConnections() {
+        return true;
+    }
+
+    /** Returns how a connection to the seed {@code address} has failed in the last seconds. */
+    default DialFailure getDialFailure(String address) {
+        return DialFailure.UNKNOWN;
+    }
 }

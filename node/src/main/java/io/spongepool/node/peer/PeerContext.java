@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.peer.addressing.AddressBook;
+import io.spongepool.node.peer.addressing.DialFailureTable;
 import io.spongepool.node.peer.addressing.LocalAddresses;
 import io.spongepool.node.peer.addressing.ReachabilityCheck;
 import java.security.SecureRandom;
@@ -28,6 +29,7 @@ final class PeerContext {
 
     final LocalAddresses localAddresses;
     final ReachabilityCheck reachability = new ReachabilityCheck();
+    final DialFailureTable seedFailures = new DialFailureTable();
     private final Map<Metric, LongAdder> counters = new EnumMap<>(Metric.class);
     private volatile NodeInfo self;
 

@@ -102,6 +102,16 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public boolean acceptsConnections() {
+        return findReachabilityProblem().isEmpty();
+    }
+
+    @Override
+    public DialFailure getDialFailure(String address) {
+        return context.seedFailures.getFailure(address);
+    }
+
+    @Override
     public void send(String address, PeerMessage message) {
         if (address.equals(context.getSelf().address())) {
             router.deliverMessages(context.getSelf(), List.of(message));

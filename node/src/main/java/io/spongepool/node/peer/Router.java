@@ -197,6 +197,9 @@ final class Router {
                     && loggedFailures.add(address + " " + cause);
         }
         route.queue.releaseFrames();
+        if (address != null && context.isSeed(address)) {
+            context.seedFailures.recordFailure(address, cause);
+        }
         boolean rejected = cause instanceof DecoderException || cause instanceof SSLException;
         context.getCounter(rejected ? Metric.PEER_REJECTED_CONNECTIONS_TOTAL : Metric.PEER_FAILED_CONNECTIONS_TOTAL)
                 .increment();

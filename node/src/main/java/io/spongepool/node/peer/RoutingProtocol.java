@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -136,9 +135,11 @@ final class RoutingProtocol {
         if (!context.settings.seeds().isEmpty() && context.reachability.countDown()) {
             List<Route> routes = router.listEstablishedRoutes(router.listAddresses());
             if (!routes.isEmpty()) {
-                context.reachability.recordRequest();
+                List<String> addresses = routes.stream()
+                        .map(route -> Objects.requireNonNull(route.peer).node().address())
+                        .toList();
                 router.offerFrame(
-                        routes.get(ThreadLocalRandom.current().nextInt(routes.size())),
+                        routes.get(context.reachability.selectPeer(addresses)),
                         new RoutingMessage.DialRequest().encodeFrame());
             }
         }

@@ -14,6 +14,8 @@ import java.util.random.RandomGenerator;
  * @param edges the sorted positions at which a source starts or stops contributing
  */
 public record Content(int length, List<Edge> edges) {
+    private static final long UNDETECTED_SOURCE = -1;
+
     /** Position {@code p} of the content contains byte {@code p + shift} of the source. */
     public record Edge(long source, long shift, int position) implements Comparable<Edge> {
         @Override
@@ -55,6 +57,11 @@ public record Content(int length, List<Edge> edges) {
                 this, ofSource(random.nextLong(Long.MIN_VALUE, 0), 0, 1).shiftEdges(-random.nextInt(length), length)));
     }
 
+    /** Changes the first byte in a way that {@link #computeChecksum} misses, as a multiple of a CRC's polynomial does. */
+    public Content alterPreservingChecksum() {
+        return xor(List.of(this, ofSource(UNDETECTED_SOURCE, 0, 1)));
+    }
+
     /** Undoes every {@link #flipByte}. */
     public Content removeCorruption() {
         return new Content(
@@ -64,6 +71,9 @@ public record Content(int length, List<Edge> edges) {
     public int computeChecksum() {
         long hash = length;
         for (Edge edge : edges) {
+            if (edge.source == UNDETECTED_SOURCE) {
+                continue;
+            }
             hash = new SplittableRandom(((hash + edge.source) * 0x9e3779b97f4a7c15L + edge.shift) * 0x9e3779b97f4a7c15L
                             + edge.position)
                     .nextLong();

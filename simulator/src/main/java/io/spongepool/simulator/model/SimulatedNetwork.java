@@ -5,6 +5,7 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.PeerMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers messages at the links' rates, and delays, reorders, duplicates and drops them. */
@@ -19,6 +20,9 @@ public final class SimulatedNetwork {
 
     public final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
     public Interceptor interceptor = (receiver, message, delivery) -> delivery.run();
+    /** Returns the payload that arrives, given its receiver and the payload that was sent. */
+    public BiFunction<SimulatedNode, Content, Content> payloadFilter = (receiver, content) -> content;
+
     public double lossProbability;
     public double duplicateProbability;
     public long maxLatencyNanos = 2 * MIN_LATENCY_NANOS;
@@ -38,7 +42,8 @@ public final class SimulatedNetwork {
         if (message instanceof PeerMessage.PutReply reply) {
             sender.audit.onPutAnswered(receiver, reply.requestId());
         }
-        Content content = consumePayload(message);
+        Content sentContent = consumePayload(message);
+        Content content = sentContent == null ? null : payloadFilter.apply(receiver, sentContent);
         if (content != null && message instanceof PeerMessage.Put put) {
             Violation.check(
                     put.encrypted() && SimulatedCodec.isEncrypted(content),

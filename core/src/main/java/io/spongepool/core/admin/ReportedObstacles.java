@@ -1,0 +1,66 @@
+package io.spongepool.core.admin;
+
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.membership.ClusterView;
+import io.spongepool.core.message.NodeSummary;
+import io.spongepool.core.port.Network;
+import io.spongepool.core.status.Problem;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The rules of {@link HealthCheck} that need only the trackers' view. */
+final class ReportedObstacles {
+    private ReportedObstacles() {}
+
+    /**
+     * Trackers that are a minority of the seeds and know fewer members than there are seeds may be cut off from the real
+     * cluster. A refused connection shows that no node runs on a seed, as during the first start of a cluster.
+     */
+    static Stream<String> streamMissingSeeds(NodeContext context, ClusterView view) {
+        int seedCount = context.settings.getSeeds().size();
+        if (2 * view.unansweredSeeds().size() < seedCount
+                || view.members().size() + view.listSilentMembers().size() >= seedCount) {
+            return Stream.empty();
+        }
+        return view.unansweredSeeds().stream()
+                .filter(seed -> context.environment.network().getDialFailure(seed) != Network.DialFailure.REFUSED)
+                .map(seed ->
+                        "Seed " + seed + " does not answer, so this node may not have joined the cluster; check the"
+                                + " credentials, the firewall and cluster.seeds");
+    }
+
+    /** An owner that restarts cannot connect to such a holder. */
+    static Stream<String> streamUnreachableHolders(ClusterView view) {
+        return view.members().stream()
+                .filter(member -> holdsChunks(member)
+                        && member.inferDetails().problems().stream()
+                                .map(Problem::title)
+                                .anyMatch(Network.UNREACHABLE_TITLE::equals))
+                .map(member -> member.node().address() + " holds chunks, and other nodes cannot connect to it");
+    }
+
+    /**
+     * A holder of peer protocol 1 cannot name its owners, and an earlier tracker of that version stored no roster. So an
+     * owner is missing if no member stores anything remotely, and may be missing after {@code leaseExpired} on this node.
+     */
+    static Stream<String> streamHoldersOfUnknownOwners(ClusterView view, boolean leaseExpired) {
+        List<NodeSummary> members = view.members();
+        boolean ownerKnown = members.stream()
+                .map(NodeSummary::storedBytes)
+                .anyMatch(bytes -> bytes.remoteMemory() + bytes.remoteDisk() > 0);
+        if (ownerKnown && !leaseExpired) {
+            return Stream.empty();
+        }
+        return members.stream()
+                .filter(member -> member.details() == null && holdsChunks(member))
+                .map(member -> member.node().address() + " runs release 0.1.0 and "
+                        + (ownerKnown
+                                ? "may hold chunks of an owner whose lease has expired here; if that owner is gone for"
+                                        + " good, dismiss it or restart this node"
+                                : "holds chunks of an owner that no tracker lists"));
+    }
+
+    private static boolean holdsChunks(NodeSummary member) {
+        return member.lentBytes() + member.heldDiskBytes() > 0;
+    }
+}
