@@ -13,10 +13,12 @@ import io.spongepool.core.holder.Holder;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.membership.SilentMemberTable;
 import io.spongepool.core.membership.Tracker;
+import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerListener;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.owner.Owner;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.port.Environment;
@@ -147,6 +149,21 @@ public final class NodeCore {
                                 .toList()));
     }
 
+    private PeerMessage answerHealthRequest(PeerMessage.HealthRequest request) {
+        if (request.sequenceMark() == Reconciliation.VERIFY_MARK) {
+            holder.requestVerification();
+            owner.getScrubber().requestVerification();
+        }
+        HeldChunks held = holder.describeHeldChunks();
+        return new PeerMessage.HealthReply(
+                request.requestId(),
+                holder.getLoad(),
+                owner.getRedundancy().reconcileHolders(request.sequenceMark()),
+                new HeldChunks(
+                        held.owners(),
+                        held.unverifiedCount() + owner.getScrubber().countPendingMembers()));
+    }
+
     private final class Dispatcher implements PeerListener {
         @Override
         public void onMessage(NodeInfo sender, PeerMessage message) {
@@ -161,13 +178,7 @@ public final class NodeCore {
             } else if (message instanceof PeerMessage.SummaryRequest request) {
                 context.send(sender, tracker.createSummaries(request, holder.getLoad()));
             } else if (message instanceof PeerMessage.HealthRequest request) {
-                context.send(
-                        sender,
-                        new PeerMessage.HealthReply(
-                                request.requestId(),
-                                holder.getLoad(),
-                                owner.getRedundancy().reconcileHolders(request.sequenceMark()),
-                                holder.describeHeldChunks()));
+                context.send(sender, answerHealthRequest(request));
             } else if (message instanceof PeerMessage.SessionsRequest request) {
                 context.send(
                         sender,

@@ -18,6 +18,7 @@ final class MemberEvidence {
     private long answerRequestNanos = Durations.NEVER;
     private boolean requesting;
     private boolean requestFailed;
+    private boolean verificationStarted;
     private long sequenceMark = Reconciliation.NO_MARK;
     private long markRequestNanos = Durations.NEVER;
     private @Nullable NodeSummary summary;
@@ -107,7 +108,7 @@ final class MemberEvidence {
         }
         requesting = true;
         long requestNanos = context.getNanos();
-        long requestedMark = markRequestNanos >= startNanos ? sequenceMark : Reconciliation.NO_MARK;
+        long requestedMark = selectMark(startNanos);
         requests.sendToSeed(address, id -> new PeerMessage.HealthRequest(id, requestedMark), reply -> {
             requesting = false;
             if (answer != null && reply == null) {
@@ -117,11 +118,19 @@ final class MemberEvidence {
             answerRequestNanos = requestNanos;
             requestFailed = answer == null;
             if (answer != null) {
+                verificationStarted = true;
                 sequenceMark = answer.reconciliation().sequenceMark();
                 markRequestNanos = sequenceMark == requestedMark ? markRequestNanos : requestNanos;
                 recordIncarnation(answer.load().incarnation());
             }
         });
+    }
+
+    private long selectMark(long startNanos) {
+        if (!verificationStarted) {
+            return Reconciliation.VERIFY_MARK;
+        }
+        return markRequestNanos >= startNanos ? sequenceMark : Reconciliation.NO_MARK;
     }
 
     /** A member of peer protocol 1 answers only this request, which shows that its chunks are still reachable. */

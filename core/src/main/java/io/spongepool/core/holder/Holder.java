@@ -57,6 +57,10 @@ public final class Holder {
         return new HeldChunks(leases.listOwners(), scrubber.countPendingCopies());
     }
 
+    public void requestVerification() {
+        scrubber.requestVerification();
+    }
+
     public long getHeldDiskBytes() {
         return store.diskBytes.get();
     }

@@ -18,12 +18,15 @@ import io.spongepool.core.owner.ledger.RedundancyMonitor;
 import io.spongepool.core.owner.peer.DeleteBatcher;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.peer.PayloadProber;
 import io.spongepool.core.owner.peer.WorkingSet;
 import io.spongepool.core.owner.placement.CapacitySweep;
 import io.spongepool.core.owner.placement.DestinationSelector;
 import io.spongepool.core.owner.placement.PlacementState;
+import io.spongepool.core.owner.read.ChunkVerifier;
 import io.spongepool.core.owner.read.CopyReader;
 import io.spongepool.core.owner.read.FileReader;
+import io.spongepool.core.owner.read.LocalMemberScrubber;
 import io.spongepool.core.owner.read.RangeDecoder;
 import io.spongepool.core.owner.read.RangeFetcher;
 import io.spongepool.core.owner.read.ReadCache;
@@ -63,7 +66,9 @@ public final class Owner {
     private final CopyLedger ledger;
     private final CleanCopyTable cleanCopies;
     private final LeaseRenewer leases;
+    private final PayloadProber prober;
     private final RedundancyMonitor redundancy;
+    private final LocalMemberScrubber scrubber;
     private final Mover mover;
     private final CapacitySweep sweep;
     private final StagingFlusher flusher;
@@ -94,7 +99,8 @@ public final class Owner {
         ledger = new CopyLedger(context, capacity, holders, deletes, progress);
         cleanCopies = new CleanCopyTable(context, holders, workingSet, identity, deletes);
         leases = new LeaseRenewer(context, holders, identity, ledger, deletes);
-        redundancy = new RedundancyMonitor(context, capacity, holders, identity, ledger);
+        prober = new PayloadProber(context, holders, identity);
+        redundancy = new RedundancyMonitor(context, capacity, holders, identity, ledger, prober);
         DestinationSelector selector = new DestinationSelector(context, capacity, workingSet);
         mover = new Mover(context, capacity, holders, identity, ledger, cleanCopies, deletes, selector, progress);
         sweep = new CapacitySweep(context, membership, requests, holders, workingSet, selector, this::onClusterFull);
@@ -110,13 +116,15 @@ public final class Owner {
         grants = new GrantTable(context, capacity, sessions, quota);
         appends = new AppendQueue(context, ledger, flusher, quota, progress);
         cache = new ReadCache(context.settings.getReadBufferBytes());
-        CopyReader copyReader = new CopyReader(context, holders, identity, ledger, cleanCopies);
-        Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader);
-        RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder);
+        CopyReader copyReader = new CopyReader(context, holders, identity, ledger, cleanCopies, prober);
+        ChunkVerifier verifier = new ChunkVerifier(context, identity);
+        Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, verifier);
+        scrubber = new LocalMemberScrubber(context, sessions, ledger, rebuilder);
+        RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder, verifier);
         RangeDecoder decoder = new RangeDecoder(context, identity, fetcher, this::onRangeRead);
         Restager restager = new Restager(context, ledger, decoder, flusher::onStaged);
         relocator = new Relocator(context, ledger, selector, sweep, fetcher, mover, restager, progress);
-        repairer = new Repairer(context, holders, ledger, rebuilder, relocator);
+        repairer = new Repairer(context, holders, ledger, rebuilder, relocator, verifier);
         reader = new FileReader(context, cache, decoder);
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);
@@ -162,6 +170,8 @@ public final class Owner {
         leases.onTick();
         cleanCopies.onTick();
         reader.onTick();
+        prober.onTick();
+        scrubber.onTick();
         redundancy.onTick();
         repairer.onTick();
         diskOutage.updateState();
@@ -217,6 +227,10 @@ public final class Owner {
 
     public RedundancyMonitor getRedundancy() {
         return redundancy;
+    }
+
+    public LocalMemberScrubber getScrubber() {
+        return scrubber;
     }
 
     public void updateGauges() {

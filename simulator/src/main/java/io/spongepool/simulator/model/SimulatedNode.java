@@ -9,8 +9,10 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.disk.DiskSettings;
 import io.spongepool.core.disk.SegmentStore;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.EventLog;
+import io.spongepool.core.port.Network;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -83,6 +85,11 @@ public final class SimulatedNode implements EventLog {
     /** A partial partition: messages to and from these nodes are lost. */
     public List<SimulatedNode> blockedPeers = List.of();
 
+    /** What the transport would report about connections, which the simulated network does not have. */
+    public boolean acceptsConnections = true;
+
+    public Network.DialFailure dialFailure = Network.DialFailure.UNKNOWN;
+
     final RateQueue egress;
     final RateQueue ingress;
     private final SimulatedNetwork network;
@@ -117,7 +124,7 @@ public final class SimulatedNode implements EventLog {
                 new Environment(
                         process,
                         queue.random.split(),
-                        (address, message) -> network.send(this, address, message),
+                        new NetworkPort(),
                         localMemory,
                         diskStore,
                         cleanCopies,
@@ -204,5 +211,22 @@ public final class SimulatedNode implements EventLog {
     @Override
     public void warn(String message) {
         info(message);
+    }
+
+    private final class NetworkPort implements Network {
+        @Override
+        public void send(String address, PeerMessage message) {
+            network.send(SimulatedNode.this, address, message);
+        }
+
+        @Override
+        public boolean acceptsConnections() {
+            return acceptsConnections;
+        }
+
+        @Override
+        public DialFailure getDialFailure(String address) {
+            return address.equals(info.address()) ? DialFailure.UNKNOWN : dialFailure;
+        }
     }
 }

@@ -5,9 +5,9 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.Reconciliation;
-import io.spongepool.core.owner.peer.HolderLease;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.peer.PayloadProber;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
@@ -34,18 +34,25 @@ public final class RedundancyMonitor {
     private final HolderTable holders;
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
+    private final PayloadProber prober;
     private final Map<OwnedFile, Long> unreadableBytesByFile = new LinkedHashMap<>();
     private final Map<Session, Long> lostBytesBySession = new HashMap<>();
     private int degradedStripeCount;
     private long lastScanNanos;
 
     public RedundancyMonitor(
-            NodeContext context, Capacity capacity, HolderTable holders, OwnerIdentity identity, CopyLedger ledger) {
+            NodeContext context,
+            Capacity capacity,
+            HolderTable holders,
+            OwnerIdentity identity,
+            CopyLedger ledger,
+            PayloadProber prober) {
         this.context = context;
         this.capacity = capacity;
         this.holders = holders;
         this.identity = identity;
         this.ledger = ledger;
+        this.prober = prober;
         context.problems.addSource(this::listProblems);
     }
 
@@ -89,20 +96,25 @@ public final class RedundancyMonitor {
         }
     }
 
-    /** Requests a renewal from each holder that has not confirmed its copies since {@code requestedMark}. */
+    /** Requests a renewal and a payload from each holder that has not answered those since {@code requestedMark}. */
     public Reconciliation reconcileHolders(long requestedMark) {
         // A higher mark is from before this node lost its metadata.
-        boolean known = requestedMark != Reconciliation.NO_MARK && requestedMark < identity.peekSequence();
+        boolean known = requestedMark >= 0 && requestedMark < identity.peekSequence();
         long mark = known ? requestedMark : identity.allocateSequence();
-        List<HolderLease> pendingLeases = holders.getHolders().stream()
-                .map(RemoteHolder::getLease)
-                .filter(lease -> !lease.isReconciledAfter(mark))
-                .toList();
-        if (known) {
-            pendingLeases.forEach(HolderLease::requestRenewal);
+        int pendingCount = 0;
+        for (RemoteHolder holder : holders.getHolders()) {
+            boolean reconciled = holder.getLease().isReconciledAfter(mark);
+            boolean confirmed = prober.isConfirmedAfter(holder, mark);
+            if (known && !reconciled) {
+                holder.getLease().requestRenewal();
+            }
+            if (known && !confirmed) {
+                prober.requestProbe(holder);
+            }
+            pendingCount += reconciled && confirmed ? 0 : 1;
         }
         scanStripes();
-        return new Reconciliation(identity.getOwnerId(), mark, pendingLeases.size(), degradedStripeCount);
+        return new Reconciliation(identity.getOwnerId(), mark, pendingCount, degradedStripeCount);
     }
 
     /** Deleting unreadable data also ends its stripes' degradation, which must not look like a repair. */
@@ -145,7 +157,7 @@ public final class RedundancyMonitor {
 
     private Stream<RemoteHolder> streamUnreachableHolders() {
         return holders.getHolders().stream()
-                .filter(holder ->
-                        holder.isUnreachable() && !holder.getLease().getCopies().isEmpty());
+                .filter(holder -> holder.isUnreachableFor(0, context)
+                        && !holder.getLease().getCopies().isEmpty());
     }
 }

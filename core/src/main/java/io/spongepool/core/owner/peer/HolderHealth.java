@@ -6,6 +6,7 @@ import io.spongepool.core.common.Durations;
 final class HolderHealth {
     private static final long MAX_SLOW_PENALTY_NANOS = 3 * Durations.SECOND;
 
+    private final PayloadHealth payloadHealth = new PayloadHealth();
     private boolean silent;
     private long lastReplyRunningNanos = Durations.NEVER;
     private long failureRunningNanos = Durations.NEVER;
@@ -17,8 +18,14 @@ final class HolderHealth {
         return failureRunningNanos != Durations.NEVER;
     }
 
+    /** Unlike {@link #isUnreachable}, this includes a holder whose short replies arrive and whose payloads do not. */
     boolean isUnreachableFor(long nanos, long runningNanos) {
-        return isUnreachable() && runningNanos - failureRunningNanos >= nanos;
+        return (isUnreachable() && runningNanos - failureRunningNanos >= nanos)
+                || payloadHealth.isFailingFor(nanos, runningNanos);
+    }
+
+    PayloadHealth getPayloadHealth() {
+        return payloadHealth;
     }
 
     /** Returns whether a probe is overdue, and nothing has arrived since. */
@@ -27,7 +34,7 @@ final class HolderHealth {
     }
 
     boolean isSuspect(long nowNanos) {
-        return silent || isUnreachable() || nowNanos < slowUntilNanos;
+        return silent || isUnreachable() || payloadHealth.isFailing() || nowNanos < slowUntilNanos;
     }
 
     long getReplyAgeNanos(long runningNanos) {
@@ -42,6 +49,7 @@ final class HolderHealth {
 
     void markUnreachable(long runningNanos) {
         failureRunningNanos = runningNanos;
+        payloadHealth.requestProbe();
     }
 
     /** Returns false if a probe is in flight or was sent within {@code minIntervalNanos}. */

@@ -14,6 +14,7 @@ import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
+import io.spongepool.core.owner.peer.PayloadProber;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.status.Metric;
@@ -47,6 +48,7 @@ public final class CopyReader {
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
     private final CleanCopyTable cleanCopies;
+    private final PayloadProber prober;
     private final Map<ReadKey, List<Waiter>> pendingReads = new HashMap<>();
     private final Map<NodeInfo, ReadSource> holderSources = new HashMap<>();
     private final ReadSource diskSource;
@@ -56,12 +58,14 @@ public final class CopyReader {
             HolderTable holders,
             OwnerIdentity identity,
             CopyLedger ledger,
-            CleanCopyTable cleanCopies) {
+            CleanCopyTable cleanCopies,
+            PayloadProber prober) {
         this.context = context;
         this.holders = holders;
         this.identity = identity;
         this.ledger = ledger;
         this.cleanCopies = cleanCopies;
+        this.prober = prober;
         this.diskSource = new ReadSource(context, this::getDiskWindowBytes);
     }
 
@@ -302,6 +306,7 @@ public final class CopyReader {
                             if (location.inMemory()) {
                                 holders.recordLatency(context.getNanos() - startNanos);
                             }
+                            prober.recordTransfer(holder, range.length());
                             callback.onSuccess(result.data());
                             return;
                         }

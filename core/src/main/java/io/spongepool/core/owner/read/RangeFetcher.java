@@ -35,14 +35,21 @@ public final class RangeFetcher {
     private final CopyLedger ledger;
     private final CopyReader copyReader;
     private final Rebuilder rebuilder;
+    private final ChunkVerifier verifier;
 
     public RangeFetcher(
-            NodeContext context, HolderTable holders, CopyLedger ledger, CopyReader copyReader, Rebuilder rebuilder) {
+            NodeContext context,
+            HolderTable holders,
+            CopyLedger ledger,
+            CopyReader copyReader,
+            Rebuilder rebuilder,
+            ChunkVerifier verifier) {
         this.context = context;
         this.holders = holders;
         this.ledger = ledger;
         this.copyReader = copyReader;
         this.rebuilder = rebuilder;
+        this.verifier = verifier;
     }
 
     /** Fetches {@code range}. The callback runs in a later task. */
@@ -143,8 +150,8 @@ public final class RangeFetcher {
                 succeed(data);
                 return;
             }
-            context.environment.processor().computeChecksum(data.share(), checksum -> {
-                if (checksum == chunk.getChecksum()) {
+            verifier.verifyChunk(chunk, data.share(), intact -> {
+                if (intact) {
                     succeed(data);
                 } else {
                     data.release();

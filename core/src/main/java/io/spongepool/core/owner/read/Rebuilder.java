@@ -16,6 +16,7 @@ import io.spongepool.core.status.Metric;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reconstructs a range of a chunk from the other members of its stripe. */
@@ -29,14 +30,21 @@ public final class Rebuilder {
     private final HolderTable holders;
     private final CopyLedger ledger;
     private final CopyReader copyReader;
+    private final ChunkVerifier verifier;
     private final SiblingCache cache;
     private final ByteSemaphore buffers;
 
-    public Rebuilder(NodeContext context, HolderTable holders, CopyLedger ledger, CopyReader copyReader) {
+    public Rebuilder(
+            NodeContext context,
+            HolderTable holders,
+            CopyLedger ledger,
+            CopyReader copyReader,
+            ChunkVerifier verifier) {
         this.context = context;
         this.holders = holders;
         this.ledger = ledger;
         this.copyReader = copyReader;
+        this.verifier = verifier;
         this.cache = new SiblingCache(context.settings.getReadBufferBytes() / 4);
         this.buffers = new ByteSemaphore("rebuild buffers", context.settings.getReadBufferBytes() / 2);
     }
@@ -200,20 +208,71 @@ public final class Rebuilder {
             List<Location> locations,
             PayloadProcessor.Parity result,
             Callback<Payload> callback) {
-        if (forTask || result.checksum() == range.chunk().getChecksum()) {
-            context.metrics.add(Metric.REBUILT_BYTES_TOTAL, range.length());
-            callback.onSuccess(result.data());
-            return;
+        Consumer<Boolean> onVerified = intact -> {
+            if (intact) {
+                context.metrics.add(Metric.REBUILT_BYTES_TOTAL, range.length());
+                callback.onSuccess(result.data());
+            } else {
+                result.data().release();
+                markCorruptInputs(inputs, locations, result, () -> callback.onFailure(CORRUPT_SIBLING));
+            }
+        };
+        if (forTask || result.checksum() != range.chunk().getChecksum()) {
+            onVerified.accept(forTask);
+        } else {
+            verifier.authenticateChunk(range.chunk(), result.data().share(), onVerified);
         }
+    }
+
+    /** Finds the members that spoiled {@code result}, so that the stripe counts as degraded until their repair. */
+    private void markCorruptInputs(
+            List<StoredRange> inputs, List<Location> locations, PayloadProcessor.Parity result, Runnable onComplete) {
+        List<Chunk> siblings = inputs.stream().map(StoredRange::chunk).toList();
         for (int index = 0; index < inputs.size(); index++) {
-            StoredRange input = inputs.get(index);
-            if (input.isWholeChunk()
-                    && result.inputChecksums().get(index) != input.chunk().getChecksum()) {
-                ledger.markCorrupt(input.chunk(), locations.get(index));
+            Chunk sibling = siblings.get(index);
+            if (inputs.get(index).isWholeChunk() && result.inputChecksums().get(index) != sibling.getChecksum()) {
+                ledger.markCorrupt(sibling, locations.get(index));
             }
         }
-        result.data().release();
+        verifySiblings(siblings, locations, 0, onComplete);
+    }
 
-        callback.onFailure(CORRUPT_SIBLING);
+    /**
+     * Reads {@code siblings} whole, from {@code index} on, until one is damaged. An input may have been a prefix, or have
+     * changed without a change of its CRC32C. If all are intact, that leaves the parity, which has no authentication tags.
+     */
+    private void verifySiblings(List<Chunk> siblings, List<Location> locations, int index, Runnable onComplete) {
+        Chunk sibling = siblings.get(index);
+        if (siblings.stream().anyMatch(Chunk::isDamaged)) {
+            onComplete.run();
+        } else if (sibling.isParity()) {
+            ledger.markCorrupt(sibling, locations.get(index));
+            onComplete.run();
+        } else {
+            verifyCopy(sibling, intact -> {
+                if (intact && index + 1 < siblings.size()) {
+                    verifySiblings(siblings, locations, index + 1, onComplete);
+                } else {
+                    onComplete.run();
+                }
+            });
+        }
+    }
+
+    /** Reads the committed copy of {@code member}, and marks it if it is corrupt. The result is false if it is unread. */
+    void verifyCopy(Chunk member, Consumer<Boolean> callback) {
+        Location location = member.getLocation();
+        copyReader.discardCleanCopy(member);
+        copyReader.readRange(
+                StoredRange.ofWholeChunk(member),
+                () -> !member.getFile().isDeleted(),
+                Callback.of(
+                        data -> verifier.verifyChunk(member, data, intact -> {
+                            if (!intact) {
+                                ledger.markCorrupt(member, location);
+                            }
+                            callback.accept(intact);
+                        }),
+                        failure -> callback.accept(false)));
     }
 }

@@ -9,6 +9,7 @@ import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.RemoteHolder;
+import io.spongepool.core.owner.read.ChunkVerifier;
 import io.spongepool.core.owner.read.Rebuilder;
 import io.spongepool.core.owner.read.StoredRange;
 import io.spongepool.core.owner.session.Chunk;
@@ -29,6 +30,7 @@ public final class Repairer {
     private final CopyLedger ledger;
     private final Rebuilder rebuilder;
     private final Relocator relocator;
+    private final ChunkVerifier verifier;
     private final Queue<Chunk> queue = new ArrayDeque<>();
     private final ByteCounter repairBytes = new ByteCounter("repair buffers");
     private final ByteCounter readRepairBytes = new ByteCounter("read repair buffers");
@@ -40,12 +42,18 @@ public final class Repairer {
     private long creditBytes;
 
     public Repairer(
-            NodeContext context, HolderTable holders, CopyLedger ledger, Rebuilder rebuilder, Relocator relocator) {
+            NodeContext context,
+            HolderTable holders,
+            CopyLedger ledger,
+            Rebuilder rebuilder,
+            Relocator relocator,
+            ChunkVerifier verifier) {
         this.context = context;
         this.holders = holders;
         this.ledger = ledger;
         this.rebuilder = rebuilder;
         this.relocator = relocator;
+        this.verifier = verifier;
     }
 
     public void onTick() {
@@ -111,8 +119,8 @@ public final class Repairer {
     }
 
     private void verifyChunk(Chunk chunk, Payload data, Callback<Payload> callback) {
-        context.environment.processor().computeChecksum(data.share(), checksum -> {
-            if (checksum == chunk.getChecksum()) {
+        verifier.verifyChunk(chunk, data.share(), intact -> {
+            if (intact) {
                 callback.onSuccess(data);
             } else {
                 data.release();

@@ -1,0 +1,95 @@
+package io.spongepool.core.owner.peer;
+
+import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.owner.session.Chunk;
+import java.util.Comparator;
+import java.util.Map;
+
+/**
+ * Fetches the start of one copy from a holder, after a connection failure and for a health check. A path that drops long
+ * packets passes handshakes and renewals, so only a payload shows that the holder's copies are readable.
+ */
+public final class PayloadProber {
+    /** Longer than any packet, and long enough for the payload socket. */
+    private static final int PROBE_BYTES = 64 << 10;
+
+    private static final Comparator<Chunk> PROBE_PREFERENCE =
+            Comparator.comparingInt(PayloadProber::getProbeBytes).thenComparing(Chunk::isInRemoteMemory);
+
+    private final NodeContext context;
+    private final HolderTable holders;
+    private final OwnerIdentity identity;
+
+    public PayloadProber(NodeContext context, HolderTable holders, OwnerIdentity identity) {
+        this.context = context;
+        this.holders = holders;
+        this.identity = identity;
+    }
+
+    public void onTick() {
+        holders.getHolders().forEach(this::sendProbeIfDue);
+    }
+
+    /** Returns whether {@code holder} has returned a payload since {@code sequenceMark} was allocated, or need not. */
+    public boolean isConfirmedAfter(RemoteHolder holder, long sequenceMark) {
+        return holder.getHealth().getPayloadHealth().isConfirmedAfter(sequenceMark)
+                || holder.getLease().getCopies().lowerKey(sequenceMark) == null;
+    }
+
+    public void requestProbe(RemoteHolder holder) {
+        holder.getHealth().getPayloadHealth().requestProbe();
+        sendProbeIfDue(holder);
+    }
+
+    /** Records that another get has returned {@code length} bytes. */
+    public void recordTransfer(RemoteHolder holder, int length) {
+        if (length >= PROBE_BYTES) {
+            holder.getHealth().getPayloadHealth().clearFailure();
+        }
+    }
+
+    private void sendProbeIfDue(RemoteHolder holder) {
+        PayloadHealth health = holder.getHealth().getPayloadHealth();
+        if (holder.getLease().getCopies().isEmpty()) {
+            // Nothing could show a recovery. The probe stays due, and tests the holder's next copy.
+            health.clearFailure();
+        } else if (health.isProbeDue(context.getNanos()) && !holder.isUnreachable()) {
+            holder.getLease().getCopies().entrySet().stream()
+                    .filter(copy -> !copy.getValue().isDamaged())
+                    .max(Map.Entry.comparingByValue(PROBE_PREFERENCE))
+                    .ifPresent(copy -> sendProbe(holder, copy.getKey(), copy.getValue()));
+        }
+    }
+
+    private void sendProbe(RemoteHolder holder, long sequence, Chunk chunk) {
+        PayloadHealth health = holder.getHealth().getPayloadHealth();
+        long startNanos = context.getRunningNanos();
+        long sequenceLimit = identity.peekSequence();
+        health.startProbe();
+        holders.sendRequest(
+                holder,
+                id -> new PeerMessage.Get(
+                        id, identity.getOwnerId(), sequence, 0, getProbeBytes(chunk), chunk.isEncrypted()),
+                RequestTable.DATA_TIMEOUT_NANOS,
+                reply -> {
+                    if (reply instanceof PeerMessage.GetReply) {
+                        reply.release();
+                        health.recordSuccess(sequenceLimit);
+                        return;
+                    }
+                    health.scheduleRetry(context.getNanos());
+                    // A stalled transfer breaks its connection before the timeout. A slow disk does not.
+                    if (reply == null && context.getRunningNanos() - startNanos < RequestTable.DATA_TIMEOUT_NANOS) {
+                        health.recordFailure(context.getRunningNanos());
+                    } else {
+                        health.clearFailure();
+                    }
+                });
+    }
+
+    private static int getProbeBytes(Chunk chunk) {
+        return Math.min(PROBE_BYTES, chunk.getStoredLength());
+    }
+}

@@ -1,0 +1,207 @@
+package io.spongepool.simulator;
+
+import static io.spongepool.core.common.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.core.api.Callback;
+import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Reconciliation;
+import io.spongepool.core.port.Network;
+import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.Problem;
+import io.spongepool.simulator.model.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that no renewal shows must start a repair, and the health check must not pass before it has ended. */
+class HiddenFaultTest {
+    private final StatusFixture cluster = new StatusFixture(1, 6);
+    private final SimulatedNode holder = cluster.nodes.get(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 3, 4})
+    void healthCheckFindsCorruptCopies(int crashedIndex) {
+        cluster.writeFile();
+        assertThat(cluster.waitUntilHealthy(holder, 5)).isEmpty();
+        cluster.queue.runFor(5 * SECOND);
+        corruptCopies(holder);
+        assertSafeAfterHealthCheck(crashedIndex);
+    }
+
+    @Test
+    void repeatedHealthChecksDoNotKeepSlowDiskBusy() {
+        cluster.writeFile();
+        cluster.queue.runFor(60 * SECOND);
+        holder.disk.dropCleanSlots(1);
+        holder.disk.device.bytesPerSecond = 2L * StatusFixture.CHUNK_BYTES;
+        assertThat(cluster.waitUntilHealthy(holder, 2)).anyMatch(obstacle -> obstacle.startsWith("n1 is verifying"));
+        assertThat(cluster.waitUntilHealthy(holder, 30)).isEmpty();
+        holder.disk.dropCleanSlots(1);
+        assertThat(cluster.waitUntilHealthy(holder, 2)).isEmpty();
+    }
+
+    /** Release 0.2.0 takes {@link Reconciliation#VERIFY_MARK} for a mark that every holder has confirmed. */
+    @Test
+    void returnedVerifyMarkConfirmsNothing() {
+        AtomicBoolean firstReply = new AtomicBoolean(true);
+        cluster.writeFile();
+        cluster.network.interceptor = (receiver, message, delivery) -> {
+            if (message instanceof PeerMessage.HealthReply reply
+                    && reply.reconciliation().pendingHolderCount() > 0
+                    && firstReply.getAndSet(false)) {
+                Reconciliation old =
+                        new Reconciliation(reply.reconciliation().ownerId(), Reconciliation.VERIFY_MARK, 0, 0);
+                receiver.execute(core -> core.getPeerListener()
+                        .onMessage(
+                                cluster.owner.info,
+                                new PeerMessage.HealthReply(reply.requestId(), reply.load(), old, reply.held())));
+            } else if (!(message instanceof PeerMessage.Renew)) {
+                delivery.run();
+            }
+        };
+        assertThat(cluster.waitUntilHealthy(holder, 2)).containsExactly("n5 is checking its holders");
+    }
+
+    @Test
+    void copiesInFailedDirectoryAreRepairedWithoutWaitingForScrubber() {
+        cluster.writeFile();
+        cluster.queue.runFor(60 * SECOND);
+        long heldCount = holder.getStatus().get(Metric.HELD_CHUNKS);
+        holder.disk.dropCleanSlots(1);
+        // The scrubber's first read outlasts the test.
+        holder.disk.setHanging(true);
+        cluster.waitUntilHealthy(holder, 1);
+        holder.disk.failing = true;
+        cluster.queue.runFor(15 * SECOND);
+        assertThat(cluster.owner.getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isEqualTo(heldCount);
+    }
+
+    @Test
+    void holderWhosePayloadsStallIsRepairedAfterConnectionFailure() {
+        cluster.writeFile();
+        long heldCount = holder.getStatus().get(Metric.HELD_CHUNKS);
+        stallPayloads();
+        breakConnection();
+        cluster.queue.runFor(8 * SECOND);
+        assertThat(cluster.owner.getStatus().get(Metric.DEGRADED_STRIPES)).isEqualTo(heldCount);
+        cluster.queue.runFor(15 * SECOND);
+        assertThat(cluster.owner.getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isEqualTo(heldCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void healthCheckFindsHolderWhosePayloadsStall(int crashedIndex) {
+        cluster.writeFile();
+        stallPayloads();
+        assertSafeAfterHealthCheck(crashedIndex);
+    }
+
+    @Test
+    void holderIsNotRepairedIfPayloadsPassAgain() {
+        cluster.writeFile();
+        stallPayloads();
+        breakConnection();
+        cluster.queue.runFor(7 * SECOND);
+        cluster.network.interceptor = (receiver, message, delivery) -> delivery.run();
+        cluster.queue.runFor(60 * SECOND);
+        assertThat(cluster.owner.getStatus().get(Metric.DEGRADED_STRIPES)).isZero();
+        assertThat(cluster.owner.getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isZero();
+    }
+
+    @Test
+    void holderWithSlowDiskIsNotUnreachable() {
+        cluster.writeFile();
+        cluster.network.interceptor = (receiver, message, delivery) -> cluster.queue.schedule(
+                message instanceof PeerMessage.Get && receiver == holder ? 20 * SECOND : 0, delivery);
+        breakConnection();
+        cluster.queue.runFor(120 * SECOND);
+        assertThat(cluster.owner.getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isZero();
+    }
+
+    @Test
+    void payloadsThatChangedWithoutChangeOfChecksumAreRebuiltAndRepaired() {
+        cluster.network.payloadFilter =
+                (receiver, content) -> receiver == holder ? content.alterPreservingChecksum() : content;
+        cluster.writeFile();
+        cluster.network.payloadFilter = (receiver, content) -> content;
+        cluster.readFile();
+        assertThat(cluster.failures).isEmpty();
+        cluster.queue.runFor(5 * SECOND);
+        long corruptCount = cluster.owner.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL);
+        assertThat(cluster.owner.getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL))
+                .isEqualTo(corruptCount)
+                .isPositive();
+        cluster.readFile();
+        assertThat(cluster.owner.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL)).isEqualTo(corruptCount);
+    }
+
+    /** The stripe has a long and a short data chunk, and parity. One member is corrupt while another is unreachable. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void repairMarksCorruptSiblingOfAnyLength(int pairIndex) {
+        int chunkBytes = StatusFixture.CHUNK_BYTES;
+        cluster.client.append(0, 0, 2 * chunkBytes - 8, true, Callback.of(length -> {}, cluster.failures::add));
+        cluster.queue.runFor(30 * SECOND);
+        List<SimulatedNode> members = cluster.nodes.stream()
+                .filter(node -> node.getStatus().get(Metric.HELD_CHUNKS) > 0)
+                .toList();
+        assertThat(members).hasSize(3);
+        int corruptIndex = pairIndex / 2;
+        corruptCopies(members.get(corruptIndex));
+        cluster.owner.blockedPeers = List.of(members.get((corruptIndex + 1 + pairIndex % 2) % 3));
+        cluster.queue.runFor(25 * SECOND);
+        assertThat(cluster.owner.getStatus().get(Metric.CORRUPT_CHUNKS_TOTAL)).isOne();
+    }
+
+    @Test
+    void nodeThatAcceptsNoConnectionsLendsNothingAndReturnsItsChunks() {
+        cluster.writeFile();
+        holder.acceptsConnections = false;
+        holder.execute(core -> core.getAdminService()
+                .addProblemSource(() -> List.of(Problem.createWarning(Network.UNREACHABLE_TITLE, "injected"))));
+        cluster.network.interceptor = (receiver, message, delivery) -> {
+            if (!(message instanceof PeerMessage.Evict)) {
+                delivery.run();
+            }
+        };
+        cluster.queue.runFor(2 * SECOND);
+        assertThat(holder.getStatus().summary().load().diskFreeBytes()).isZero();
+        assertThat(holder.getStatus().summary().load().memoryFreeBytes()).isZero();
+        assertThat(cluster.waitUntilHealthy(holder, 20))
+                .containsExactly("n1 holds chunks, and other nodes cannot connect to it");
+        cluster.network.interceptor = (receiver, message, delivery) -> delivery.run();
+        assertSafeAfterHealthCheck(2);
+        assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isZero();
+    }
+
+    private static void corruptCopies(SimulatedNode node) {
+        node.faultyUntilNanos = Long.MAX_VALUE;
+        node.silentlyCorrupt = true;
+        node.disk.corruptSlots(1);
+    }
+
+    /** As the real transport does, this breaks the connection 5 s after a payload has stalled. */
+    private void stallPayloads() {
+        cluster.network.interceptor = (receiver, message, delivery) -> {
+            if (receiver == holder && (message instanceof PeerMessage.Get || message instanceof PeerMessage.Put)) {
+                cluster.queue.schedule(5 * SECOND, this::breakConnection);
+            } else {
+                delivery.run();
+            }
+        };
+    }
+
+    private void breakConnection() {
+        cluster.owner.execute(core -> core.getPeerListener().onDisconnect(holder.info.address()));
+    }
+
+    private void assertSafeAfterHealthCheck(int crashedIndex) {
+        assertThat(cluster.waitUntilHealthy(holder, 60)).isEmpty();
+        cluster.killNode(cluster.nodes.get(crashedIndex));
+        cluster.readFile();
+        assertThat(cluster.failures).isEmpty();
+    }
+}
