@@ -1,9 +1,12 @@
 package io.spongepool.node;
 
+import io.spongepool.node.os.FileModes;
+import io.spongepool.node.storage.TextFiles;
 import io.spongepool.node.storage.disk.MountGuard;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -45,8 +48,10 @@ final class MountRecord {
         Properties properties = new Properties();
         mountPoints.forEach((directory, mountPoint) -> properties.put(directory.toString(), mountPoint.toString()));
         storedMountPoints = Map.of();
-        try (OutputStream output = Files.newOutputStream(file)) {
+        try {
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
             properties.store(output, null);
+            TextFiles.writeIfDifferent(file, output.toString(StandardCharsets.US_ASCII), FileModes.PRIVATE_FILE);
             storedMountPoints = mountPoints;
         } catch (IOException e) {
             LOG.debug("Cannot write {}", file, e);

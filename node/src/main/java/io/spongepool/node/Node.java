@@ -38,6 +38,7 @@ import io.spongepool.node.selftest.SelfTest;
 import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.disk.DiskDirectories;
+import io.spongepool.node.storage.disk.WriteBackMarkers;
 import io.spongepool.node.storage.memory.LazyFreeStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
@@ -57,6 +58,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +97,10 @@ final class Node {
         core = new CoreExecutor(fatalErrorHandler);
         NodeAllocator allocator = new NodeAllocator();
         MountRecord mounts = new MountRecord(memoryDirectory);
+        WriteBackMarkers markers = new WriteBackMarkers(memoryDirectory);
+        DiskDirectories disks = new DiskDirectories(diskDirectories, mounts.guard, markers, allocator, core);
         SegmentStore disk = new SegmentStore(
-                new DiskDirectories(diskDirectories, mounts.guard, allocator, core).getFiles(),
+                disks.getFiles(),
                 ComponentSettings.createDiskSettings(config),
                 core,
                 new SplittableRandom(new SecureRandom().nextLong()),
@@ -134,12 +138,14 @@ final class Node {
         nodeCore.setBuild(BuildInfo.readBuild());
         List<Path> allDirectories = Stream.concat(Stream.of(memoryDirectory), diskDirectories.stream())
                 .toList();
-        EventFile eventFile = new EventFile(allDirectories);
+        Predicate<Path> isWritable = directory -> directory.equals(memoryDirectory) || disks.isAttached(directory);
+        EventFile eventFile = new EventFile(allDirectories, isWritable);
         nodeCore.getProblems().restoreEvents(eventFile.readEvents(), eventFile::writeEvents);
-        RosterFile rosterFile = new RosterFile(allDirectories);
+        RosterFile rosterFile = new RosterFile(allDirectories, isWritable);
         nodeCore.getSilentMembers().restoreRoster(rosterFile.readRoster(), rosterFile::writeRoster);
         LocalSettings localSettings = ComponentSettings.createLocalSettings(config);
-        GrantPublisher grantPublisher = new GrantPublisher(localSettings, nodeCore.getGrantService(), disk, core);
+        GrantPublisher grantPublisher =
+                new GrantPublisher(localSettings, nodeCore.getGrantService(), disk, disks::isAttached, core);
         startCore(nodeCore, memoryDirectory);
 
         PoolLimitController poolLimit =
@@ -177,7 +183,12 @@ final class Node {
         registerResource(grantPublisher).start();
         fileKeeper = new FileKeeper(
                 memoryFiles,
-                List.of(lock::ensureLocked, identity::restoreFile, mounts::restoreFile, pidFile::restoreFile));
+                List.of(
+                        lock::ensureLocked,
+                        identity::restoreFile,
+                        mounts::restoreFile,
+                        markers::restoreFiles,
+                        pidFile::restoreFile));
         addProblemSource(fileKeeper::listProblems);
         addProblemSource(selfTest::listProblems);
         registerResource(selfTest).start();

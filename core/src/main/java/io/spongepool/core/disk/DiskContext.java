@@ -1,13 +1,14 @@
 package io.spongepool.core.disk;
 
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.Trigger;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.port.EventLog;
 import io.spongepool.core.port.Scheduler;
-import io.spongepool.core.port.SegmentFiles.Range;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ final class DiskContext {
     final PageDropper dropper;
     final ReadAhead readAhead;
     final SlotWriter writer;
+    final SegmentLocator locator;
 
     /** The unwritten bytes above which the disks write, whatever other jobs do. */
     long writeBackThresholdBytes = Long.MAX_VALUE;
@@ -51,6 +53,7 @@ final class DiskContext {
         dropper = new PageDropper(scheduler);
         readAhead = new ReadAhead(scheduler, dropper);
         writer = new SlotWriter(this, random);
+        locator = new SegmentLocator(this);
     }
 
     long getNanos() {
@@ -87,38 +90,28 @@ final class DiskContext {
 
     /** Tells the listener, after the pending write callbacks, of slots whose bytes may not be on any disk. */
     void reportUnreliableSlots(Set<Long> addresses) {
+        reportUnreliableSlots(addresses, Durations.SECOND);
+    }
+
+    /**
+     * Repeats the report at doubling intervals for the slots that remain unconfirmed. The listener misses a slot whose
+     * stripe is not committed yet, and its attempt to move one can fail.
+     */
+    private void reportUnreliableSlots(Set<Long> addresses, long repeatDelayNanos) {
         DiskStore.Listener target = listener;
         if (target != null && !addresses.isEmpty()) {
             scheduler.schedule(0, () -> target.onWriteBackFailure(addresses));
+            scheduler.schedule(repeatDelayNanos, () -> {
+                Set<Long> remainingAddresses = new LinkedHashSet<>(addresses);
+                remainingAddresses.removeIf(address -> !isUnconfirmed(DiskAddress.decode(address)));
+                reportUnreliableSlots(remainingAddresses, 2 * repeatDelayNanos);
+            });
         }
     }
 
-    /** Registers the unknown segments of {@code volume} as free. What is not restored is deleted later. */
-    void registerSegments(Volume volume, Map<Long, Integer> lengthsById) {
-        new TreeMap<>(lengthsById).forEach((id, length) -> {
-            Segment segment = segmentsById.get(id);
-            if (segment == null) {
-                addInheritedSegment(volume, id, length).addOccupiedBytes(length);
-            } else if (!segment.located) {
-                segment.volume.releaser.removeSegment(segment);
-                segment.volume.slotBytes -= segment.liveRanges.getByteCount();
-                segment.volume = volume;
-                segment.located = true;
-                segment.addOccupiedBytes(length);
-                volume.slotBytes += segment.liveRanges.getByteCount();
-                volume.releaser.addSegment(segment);
-            }
-        });
-    }
-
-    Segment addInheritedSegment(Volume volume, long id, int length) {
-        Segment segment = new Segment(volume, id);
-        segment.untrackedRanges.add(new Range(0, length));
-        segment.appendOffset = length;
-        segment.freedRanges.add(new Range(0, length));
-        segmentsById.put(id, segment);
-        volume.releaser.addSegment(segment);
-        return segment;
+    private boolean isUnconfirmed(DiskAddress slot) {
+        Segment segment = segmentsById.get(slot.segmentId());
+        return segment != null && segment.unconfirmedRanges.overlaps(slot.toRange());
     }
 
     void dispatchAllDevices() {

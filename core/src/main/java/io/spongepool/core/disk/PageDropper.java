@@ -66,8 +66,8 @@ final class PageDropper {
     /** Stops the repeats for a range that is about to be read. */
     void keepRange(Segment segment, Range range) {
         Drops drops = undroppedEvictions.get(segment);
-        // The repeats also count the pages that the disk has refused.
-        if (drops != null && !segment.writeBackFailed) {
+        // The repeats also count the pages that the device has not confirmed.
+        if (drops != null && !segment.untrackedRanges.overlaps(range)) {
             drops.ranges.remove(range);
         }
     }
@@ -81,18 +81,25 @@ final class PageDropper {
             if (repeatingSegments.add(segment)) {
                 long previousBytes = drops.residentBytes;
                 drops.attemptCount = Math.min(drops.attemptCount + 1, ALIGNMENTS.size() - 1);
-                dropRanges(segment, alignRanges(segment, drops), drops, () -> {
+                RangeSet ranges = alignRanges(segment, drops);
+                Runnable startDrop = () -> dropRanges(segment, ranges.listRanges(), drops, () -> {
                     repeatingSegments.remove(segment);
                     if (drops.equals(undroppedEvictions.get(segment))) {
                         drops.residentBytes -= previousBytes;
                         undroppedEvictions.values().removeIf(other -> other.residentBytes == 0);
                     }
                 });
+                if (drops.urgent) {
+                    // A dirty neighbor keeps a shared large page in the cache.
+                    segment.volume.writeBack.waitForRanges(segment, ranges, startDrop);
+                } else {
+                    startDrop.run();
+                }
             }
         });
     }
 
-    private static List<Range> alignRanges(Segment segment, Drops drops) {
+    private static RangeSet alignRanges(Segment segment, Drops drops) {
         int alignment = ALIGNMENTS.get(drops.attemptCount);
         RangeSet aligned = new RangeSet();
         for (Range range : drops.ranges.takeRanges()) {
@@ -104,7 +111,7 @@ final class PageDropper {
                 aligned.addDifference(widened, segment.pooledRanges);
             }
         }
-        return aligned.takeRanges();
+        return aligned;
     }
 
     private void startNewDrops() {
@@ -118,8 +125,7 @@ final class PageDropper {
     /** Without {@code eviction}, pages that stay are not dropped again. */
     private void dropRanges(
             Segment segment, List<Range> requestedRanges, @Nullable Drops eviction, Runnable onComplete) {
-        List<Range> ranges =
-                segment.writeBackFailed ? excludeRefusedPages(segment, requestedRanges, eviction) : requestedRanges;
+        List<Range> ranges = excludeUnconfirmedPages(segment, requestedRanges, eviction != null && eviction.urgent);
         if (segment.liveRanges.isEmpty() || ranges.isEmpty()) {
             scheduler.schedule(0, onComplete);
             return;
@@ -138,20 +144,23 @@ final class PageDropper {
                         failure -> onComplete.run()));
     }
 
-    /** Pages that the disk has refused are the only copy. They stay, and count as undropped, until their slots are freed. */
-    private List<Range> excludeRefusedPages(Segment segment, List<Range> ranges, @Nullable Drops eviction) {
-        RangeSet writtenRanges = new RangeSet();
-        RangeSet refusedRanges = new RangeSet();
+    /**
+     * A failed write-back leaves pages clean, and may not have been reported yet. So unconfirmed pages stay, and count as
+     * undropped, until they are confirmed or freed.
+     */
+    private List<Range> excludeUnconfirmedPages(Segment segment, List<Range> ranges, boolean urgent) {
+        if (ranges.stream().noneMatch(segment.unconfirmedRanges::overlaps)) {
+            return ranges;
+        }
+        RangeSet confirmedRanges = new RangeSet();
+        RangeSet keptRanges = new RangeSet();
         for (Range range : ranges) {
-            writtenRanges.addDifference(range, segment.untrackedRanges);
-            refusedRanges.addIntersection(range, segment.liveRanges);
+            confirmedRanges.addDifference(range, segment.unconfirmedRanges);
+            keptRanges.addDifference(range, segment.pooledRanges);
         }
-        writtenRanges.listRanges().forEach(refusedRanges::remove);
-        segment.pooledRanges.listRanges().forEach(refusedRanges::remove);
-        if (eviction != null && eviction.urgent) {
-            refusedRanges.listRanges().forEach(range -> addUndropped(segment, range, range.length(), true));
-        }
-        return writtenRanges.listRanges();
+        confirmedRanges.listRanges().forEach(keptRanges::remove);
+        keptRanges.listRanges().forEach(range -> addUndropped(segment, range, range.length(), urgent));
+        return confirmedRanges.listRanges();
     }
 
     private void addUndropped(Segment segment, Range range, int bytes, boolean urgent) {

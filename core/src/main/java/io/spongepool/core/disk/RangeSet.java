@@ -26,6 +26,10 @@ final class RangeSet {
         return entry != null && entry.getValue() >= range.getEnd();
     }
 
+    boolean overlaps(Range range) {
+        return findNextMember(range.offset()) < range.getEnd();
+    }
+
     /** Returns the first offset from {@code offset} on that is in the set, or {@code Integer.MAX_VALUE}. */
     int findNextMember(int offset) {
         if (findNextGap(offset) > offset) {

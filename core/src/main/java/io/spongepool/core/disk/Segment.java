@@ -22,18 +22,22 @@ final class Segment {
     final RangeSet pooledRanges = new RangeSet();
     /** The pooled slots that are on disk, and that a scan by another job would push out of the page cache. */
     final RangeSet inactiveRanges = new RangeSet();
-    /** The ranges outside the write-back queue that may not be on disk, after a restart or a failure. */
+    /** The allocated slots that the device has not confirmed. Their pages may be the only copy, even if clean. */
+    final RangeSet unconfirmedRanges = new RangeSet();
+    /** The part of {@link #unconfirmedRanges} that is outside the write-back queue, after a restart or a failure. */
     final RangeSet untrackedRanges = new RangeSet();
 
     /** The block after each read-ahead window. A wide merge continues there long after the window has expired. */
     final BitSet windowEndBlocks = new BitSet(0);
 
-    /** The first block of each restored slot. */
-    private final BitSet restoredBlocks = new BitSet(0);
+    /** The first block of each slot. */
+    private final BitSet slotStartBlocks = new BitSet(0);
 
     Volume volume;
     /** The end of the ranges that were assigned to writes. */
     int appendOffset;
+    /** The capacities of the allocated slots, those being written included. */
+    int slotBytes;
     /** The file system space that the file occupies. */
     int occupiedBytes;
     /** The part of {@link #freedRanges} that was pool memory. */
@@ -41,7 +45,7 @@ final class Segment {
 
     long lastAppendNanos = Durations.NEVER;
 
-    /** False while the file is presumed to be in a directory that could not be listed. */
+    /** False while no directory's listing has the file. {@link #volume} is then a guess. */
     boolean located = true;
     /** The disk has refused pages in {@link #untrackedRanges}, which must therefore stay in the page cache. */
     boolean writeBackFailed;
@@ -55,25 +59,60 @@ final class Segment {
         return new DiskAddress(id, slot.offset(), slot.length()).encode();
     }
 
-    void restoreSlot(Range slot) {
-        freedRanges.remove(slot);
+    void allocateSlot(Range slot) {
         liveRanges.add(slot);
-        restoredBlocks.set(slot.offset() / DiskStore.BLOCK_BYTES);
+        unconfirmedRanges.add(slot);
+        slotStartBlocks.set(slot.offset() / DiskStore.BLOCK_BYTES);
+        addSlotBytes(slot.length());
     }
 
-    /** Returns the addresses of the restored slots that are not known to be on disk. No slot is added after a restore. */
-    Set<Long> listUnconfirmedRestoredSlots() {
+    void restoreSlot(Range slot) {
+        freedRanges.remove(slot);
+        allocateSlot(slot);
+        untrackedRanges.add(slot);
+    }
+
+    void addUntrackedRange(Range range) {
+        unconfirmedRanges.add(range);
+        untrackedRanges.add(range);
+    }
+
+    /** Call it for a range that the device has confirmed, or that is freed. */
+    void removeUnconfirmedRange(Range range) {
+        unconfirmedRanges.remove(range);
+        untrackedRanges.remove(range);
+    }
+
+    /** Returns the addresses of the slots that overlap {@link #untrackedRanges}. */
+    Set<Long> listUntrackedSlots() {
         Set<Long> addresses = new LinkedHashSet<>();
-        restoredBlocks.stream().forEach(block -> {
+        slotStartBlocks.stream().forEach(block -> {
             int offset = block * DiskStore.BLOCK_BYTES;
-            int nextBlock = restoredBlocks.nextSetBit(block + 1);
+            int nextBlock = slotStartBlocks.nextSetBit(block + 1);
             int maxEnd = nextBlock < 0 ? appendOffset : nextBlock * DiskStore.BLOCK_BYTES;
             Range slot = new Range(offset, Math.min(maxEnd, liveRanges.findNextGap(offset)) - offset);
-            if (slot.length() > 0 && untrackedRanges.contains(slot)) {
+            if (slot.length() > 0 && untrackedRanges.overlaps(slot)) {
                 addresses.add(getAddress(slot));
             }
         });
         return addresses;
+    }
+
+    void setLocation(Volume newVolume, boolean newLocated) {
+        int bytes = slotBytes;
+        addSlotBytes(-bytes);
+        volume = newVolume;
+        located = newLocated;
+        addSlotBytes(bytes);
+    }
+
+    void addSlotBytes(int delta) {
+        slotBytes += delta;
+        if (located) {
+            volume.slotBytes += delta;
+        } else {
+            volume.unlocatedBytes += delta;
+        }
     }
 
     void addOccupiedBytes(int delta) {

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +36,9 @@ public final class SegmentStore implements DiskStore {
     /** Other jobs' buffered writes show only when they reach the disk, so a writer counts for several delays. */
     private static final int WRITER_EXPIRY_DELAY_COUNT = 10;
 
+    private static final Failure MISSING_FILE =
+            new Failure(Failure.Kind.UNAVAILABLE, "its file is in none of the accessible disk directories");
+
     /** The pending reads of a slot, which a hole would fill with zeros. */
     private static final class Pin {
         int readCount;
@@ -45,7 +47,6 @@ public final class SegmentStore implements DiskStore {
 
     private final DiskContext context;
     private final Map<Long, Pin> pinsByAddress = new HashMap<>();
-    private final Set<Long> unlocatedAddresses = new LinkedHashSet<>();
     private final Set<Long> nonUrgentEvictionAddresses = new HashSet<>();
     private long lastTickNanos;
     private long lastPassNanos = Durations.NEVER;
@@ -124,17 +125,22 @@ public final class SegmentStore implements DiskStore {
 
     @Override
     public void read(long address, int offset, int length, Callback<Payload> callback) {
+        Range range = pinRange(address, offset, length);
+        context.locator.runWhenLocated(
+                getSegment(DiskAddress.decode(address)), () -> startRead(address, range, callback));
+    }
+
+    private void startRead(long address, Range range, Callback<Payload> callback) {
         DiskAddress slot = DiskAddress.decode(address);
         Segment segment = getSegment(slot);
-        Range range = pinRange(address, offset, length);
-        if (segment.pooledRanges.contains(range)) {
+        if (segment.pooledRanges.contains(range) || !segment.located) {
             readPinnedRange(address, range, callback);
             return;
         }
         Callback<Payload> completion = Callback.of(
                 data -> {
                     context.readAhead.finishRead(segment, range);
-                    if (offset + length > slot.length() - BLOCK_BYTES) {
+                    if (range.getEnd() > slot.toRange().getEnd() - BLOCK_BYTES) {
                         context.readAhead.finishSlot(segment, slot.toRange());
                     }
                     callback.onSuccess(data);
@@ -155,7 +161,9 @@ public final class SegmentStore implements DiskStore {
 
     @Override
     public void readCached(long address, int offset, int length, Callback<Payload> callback) {
-        readPinnedRange(address, pinRange(address, offset, length), callback);
+        Range range = pinRange(address, offset, length);
+        context.locator.runWhenLocated(
+                getSegment(DiskAddress.decode(address)), () -> readPinnedRange(address, range, callback));
     }
 
     @Override
@@ -169,7 +177,7 @@ public final class SegmentStore implements DiskStore {
         segment.volume.writeBack.waitForSlot(segment, range, urgent, written -> {
             boolean urgentDrop = !nonUrgentEvictionAddresses.remove(address);
             markEvicted(segment, range);
-            // A dirty page stays, and is dropped by a repeat once the disk has recovered.
+            // An unconfirmed page stays, and is dropped by a repeat once the device has confirmed it.
             if (segment.liveRanges.contains(range)) {
                 context.dropper.evictRange(segment, range, urgentDrop, onComplete);
             } else {
@@ -229,8 +237,7 @@ public final class SegmentStore implements DiskStore {
     public boolean isCached(long address) {
         DiskAddress slot = DiskAddress.decode(address);
         Segment segment = getSegment(slot);
-        boolean cached = segment.volume.files.getInitialState().segmentLengths().isPresent()
-                && segment.volume.files.isResident(segment.id, slot.offset());
+        boolean cached = segment.located && segment.volume.files.isResident(segment.id, slot.offset());
         if (cached) {
             segment.pooledRanges.add(slot.toRange());
         }
@@ -239,7 +246,8 @@ public final class SegmentStore implements DiskStore {
 
     @Override
     public boolean isInFailedDirectory(long address) {
-        return getSegment(DiskAddress.decode(address)).volume.getState() == Volume.State.FAILED;
+        Segment segment = getSegment(DiskAddress.decode(address));
+        return !segment.located || segment.volume.getState() == Volume.State.FAILED;
     }
 
     @Override
@@ -275,7 +283,7 @@ public final class SegmentStore implements DiskStore {
         if (!segment.liveRanges.contains(slot.toRange()) || (pin != null && pin.freed)) {
             throw new IllegalStateException(slot + " is already free");
         }
-        segment.volume.slotBytes -= slot.length();
+        segment.addSlotBytes(-slot.length());
         segment.volume.writeBack.removeSlot(segment, slot.toRange());
         if (pin == null) {
             segment.volume.releaser.freeRange(segment, slot.toRange());
@@ -285,33 +293,22 @@ public final class SegmentStore implements DiskStore {
         }
     }
 
-    /** A segment is lost only if every directory was listed. Otherwise its slots are kept, and reported as unreliable. */
+    /** The slots of a missing file are kept, and reported as unreliable. */
     @Override
     public boolean restore(long address, int capacity) {
         DiskAddress slot = DiskAddress.decode(address);
-        Segment segment = context.segmentsById.get(slot.segmentId());
-        for (Volume volume : context.volumes) {
-            if (segment == null
-                    && volume.files.getInitialState().segmentLengths().isEmpty()) {
-                segment = context.addInheritedSegment(volume, slot.segmentId(), DiskAddress.MAX_SEGMENT_BYTES);
-                segment.located = false;
-            }
-        }
+        Segment segment = context.locator.restoreSegment(slot.segmentId());
         if (segment == null || !segment.freedRanges.contains(slot.toRange())) {
             return false;
         }
         segment.restoreSlot(slot.toRange());
-        segment.volume.slotBytes += slot.length();
-        if (!segment.located) {
-            unlocatedAddresses.add(address);
-        }
         return true;
     }
 
     @Override
     public void finishRestore() {
-        context.reportUnreliableSlots(new LinkedHashSet<>(unlocatedAddresses));
-        unlocatedAddresses.clear();
+        context.locator.finishRestore();
+        context.volumes.forEach(Volume::finishRestore);
         lastTickNanos = context.getNanos();
         if (!context.volumes.isEmpty()) {
             runTick();
@@ -401,6 +398,11 @@ public final class SegmentStore implements DiskStore {
     private void readPinnedRange(long address, Range range, Callback<Payload> callback) {
         Segment segment = getSegment(DiskAddress.decode(address));
         Volume volume = segment.volume;
+        // In a directory that has not failed, a removed file may still be open.
+        if (!segment.located && volume.getState() == Volume.State.FAILED) {
+            rejectRead(address, MISSING_FILE, callback);
+            return;
+        }
         if (volume.reads.isStalled()) {
             rejectRead(address, volume.reads.timeout, callback);
             return;

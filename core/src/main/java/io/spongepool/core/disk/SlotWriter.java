@@ -117,7 +117,7 @@ final class SlotWriter {
     long getUnallocatedBytes() {
         long bytes = context.settings.maxBytes() - externalBytes;
         for (Volume volume : context.volumes) {
-            bytes -= volume.slotBytes;
+            bytes -= volume.slotBytes + volume.unlocatedBytes;
         }
         return Math.max(0, bytes);
     }
@@ -175,9 +175,8 @@ final class SlotWriter {
         Range slot = new Range(segment.appendOffset, length);
         segment.appendOffset += length;
         segment.lastAppendNanos = context.getNanos();
-        segment.liveRanges.add(slot);
+        segment.allocateSlot(slot);
         segment.pooledRanges.add(slot);
-        volume.slotBytes += length;
         volume.writeBack.addUnwrittenBytes(length);
         appender.attempts.add(new Attempt(request, slot, context.getNanos()));
         unsealedBytes += length;
@@ -352,7 +351,7 @@ final class SlotWriter {
         for (List<Attempt> attempts : List.of(batch, queuedAttempts)) {
             for (Attempt attempt : attempts) {
                 segment.volume.writeBack.addUnwrittenBytes(-attempt.slot().length());
-                retryRequest(segment.volume, attempt.request());
+                retryRequest(segment, attempt.request());
             }
         }
     }
@@ -366,16 +365,17 @@ final class SlotWriter {
                 request.callback().onSuccess(segment.getAddress(attempt.slot()));
             } else {
                 volume.releaser.freeRange(segment, attempt.slot());
-                retryRequest(volume, request);
+                retryRequest(segment, request);
             }
         };
         // The error of an earlier write-back may have covered these pages too.
-        if (segment.writeBackFailed || volume.getState() == Volume.State.FAILED) {
+        if (segment.writeBackFailed || !segment.located || volume.getState() == Volume.State.FAILED) {
             volume.writeBack.addUnwrittenBytes(-attempt.slot().length());
             onComplete.accept(false);
         } else if (direct) {
             volume.writeBack.addUnwrittenBytes(-attempt.slot().length());
             volume.recordWriteBack(attempt.slot().length());
+            segment.removeUnconfirmedRange(attempt.slot());
             onComplete.accept(true);
         } else if (volume.isWriteThrough()) {
             volume.writeBack.addSlot(segment, attempt.slot());
@@ -386,8 +386,8 @@ final class SlotWriter {
         }
     }
 
-    private void retryRequest(Volume failedVolume, Request request) {
-        failedVolume.slotBytes -= request.getSlotBytes();
+    private void retryRequest(Segment failedSegment, Request request) {
+        failedSegment.addSlotBytes(-request.getSlotBytes());
         submitRequest(new Request(
                 request.data(), request.streamId(), request.direct(), request.failureCount() + 1, request.callback()));
     }

@@ -43,6 +43,7 @@ final class SpaceReleaser {
     /** Frees a range that no system call uses. */
     void freeRange(Segment segment, Range range) {
         segment.liveRanges.remove(range);
+        segment.removeUnconfirmedRange(range);
         int poolBytes = segment.pooledRanges.contains(range) ? range.length() : 0;
         segment.pooledRanges.remove(range);
         segment.freedPoolBytes += poolBytes;

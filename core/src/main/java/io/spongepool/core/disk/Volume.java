@@ -6,8 +6,10 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.SegmentFiles;
 import io.spongepool.core.port.SegmentFiles.Attachment;
 import io.spongepool.core.port.SegmentFiles.InitialState;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One disk directory: whether it takes writes, and the checks that decide it. */
@@ -43,16 +45,21 @@ final class Volume {
     private final Watchdog checks;
     private final List<Watchdog> watchdogs;
     private final DiskContext context;
+    private final UntrackedRangeWriter untrackedWriter;
 
     DeviceScheduler device;
     FileSystemSpace space;
     /** The capacities of the allocated slots, those being written included. */
     long slotBytes;
+    /** The same for the segments that are not located, which take no space here. */
+    long unlocatedBytes;
     /** The space of the segments, freed ranges included. */
     long occupiedBytes;
 
     private State state = State.HEALTHY;
     private boolean checking;
+    private boolean attached;
+    private boolean hasUnreportedRestoredSlots;
     private long retryNanos;
     private long failureNanos = Durations.NEVER;
     private long lastWriteNanos;
@@ -71,13 +78,18 @@ final class Volume {
         watchdogs = List.of(drops, copies, writeBacks, checks, loads, reads);
         writeBack = new WriteBackQueue(context, this);
         releaser = new SpaceReleaser(context, this);
+        untrackedWriter = new UntrackedRangeWriter(context, this);
         // The chunks of a directory that is not attached are still readable.
         device = new DeviceScheduler(context);
         device.volumes.add(this);
         space = new FileSystemSpace(context, false);
         lastWriteNanos = context.getNanos();
         InitialState initialState = files.getInitialState();
-        initialState.segmentLengths().ifPresent(lengths -> context.registerSegments(this, lengths));
+        attached = initialState.attachment().isPresent();
+        initialState.segmentLengths().ifPresent(lengths -> context.locator.applyListing(this, lengths, List.of()));
+        if (files.hasFailureMarker()) {
+            startWriteThrough();
+        }
         initialState
                 .attachment()
                 .ifPresentOrElse(
@@ -102,6 +114,18 @@ final class Volume {
         return state == State.HEALTHY;
     }
 
+    /** Returns whether this process has locked and listed the directory. */
+    boolean wasAttached() {
+        return attached;
+    }
+
+    /** Starts to learn what the previous process's writes came to, and whether the device takes new ones. */
+    void finishRestore() {
+        hasUnreportedRestoredSlots = true;
+        untrackedWriter.queueAllSegments(isHealthy());
+        files.setInitialTestListener(this::recordTestWriteFailure);
+    }
+
     /** Returns whether a write counts only once it is on the device. */
     boolean isWriteThrough() {
         return remainingWriteThroughBytes > 0 || context.getNanos() - writeBackFailureNanos < WRITE_THROUGH_NANOS;
@@ -114,9 +138,10 @@ final class Volume {
 
     /** A test write cannot prove a recovery: on a full thin volume, it may get a block that was provisioned before. */
     void recordWriteBackFailure(Failure failure) {
-        writeBackFailureNanos = context.getNanos();
-        remainingWriteThroughBytes = WRITE_THROUGH_BYTES;
+        startWriteThrough();
         recordFailure(new Failure(Failure.Kind.UNAVAILABLE, failure.message()));
+        // The other files' errors would otherwise fail the directory again, one after each recovery.
+        untrackedWriter.queueAllSegments(false);
     }
 
     /** Excludes the directory from new writes until a test write succeeds. */
@@ -124,6 +149,8 @@ final class Volume {
         long nowNanos = context.getNanos();
         State newState = failure.kind() == Failure.Kind.NO_SPACE && state != State.FAILED ? State.FULL : State.FAILED;
         if (newState == State.FAILED) {
+            untrackedWriter.clearQueue();
+            reportRestoredSlots();
             writeBack.abandonAllSlots();
         }
         if (state == newState && nowNanos < retryNanos) {
@@ -149,6 +176,9 @@ final class Volume {
         for (Watchdog watchdog : watchdogs) {
             watchdog.advanceTime(elapsedNanos, this::recordFailure);
         }
+        if (files.hasFailureMarker() && !isWriteThrough()) {
+            files.setFailureMarker(false);
+        }
         if (checking || isStalled()) {
             return;
         }
@@ -166,6 +196,23 @@ final class Volume {
 
     boolean isStalled() {
         return watchdogs.stream().anyMatch(Watchdog::isStalled);
+    }
+
+    private void startWriteThrough() {
+        writeBackFailureNanos = context.getNanos();
+        remainingWriteThroughBytes = WRITE_THROUGH_BYTES;
+        files.setFailureMarker(true);
+    }
+
+    private void reportRestoredSlots() {
+        if (hasUnreportedRestoredSlots) {
+            hasUnreportedRestoredSlots = false;
+            Set<Long> addresses = new LinkedHashSet<>();
+            for (Segment segment : context.locator.listExpectedSegments(this)) {
+                addresses.addAll(segment.listUntrackedSlots());
+            }
+            context.reportUnreliableSlots(addresses);
+        }
     }
 
     private void takeSample() {
@@ -211,16 +258,40 @@ final class Volume {
                 context.eventLog.info("Disk directory " + files.getName() + " is writable again");
             }
         };
-        Consumer<Map<Long, Integer>> onListed = lengths -> {
-            context.registerSegments(this, lengths);
+        Runnable onListed = () -> {
             releaser.releaseSpace(true);
             runCheck(files::writeTestBlock, onWritten, this::recordFailure);
         };
+        if (state == State.FULL) {
+            // An attach would recreate a removed directory, which a sample reports as a failure.
+            this.<SegmentFiles.Sample>runCheck(
+                    files::takeSample,
+                    sample -> {
+                        device.addSample(sample);
+                        space.addSample(sample, space.sumOccupiedBytes());
+                        listSegments(onListed);
+                    },
+                    this::recordFailure);
+        } else {
+            runCheck(
+                    files::attach,
+                    (Attachment attachment) -> {
+                        applyAttachment(attachment);
+                        listSegments(onListed);
+                    },
+                    this::recordFailure);
+        }
+    }
+
+    private void listSegments(Runnable onListed) {
+        List<Segment> expectedSegments = context.locator.listExpectedSegments(this);
         runCheck(
-                files::attach,
-                (Attachment attachment) -> {
-                    applyAttachment(attachment);
-                    runCheck(files::listSegments, onListed, this::recordFailure);
+                files::listSegments,
+                (Map<Long, Integer> lengths) -> {
+                    attached = true;
+                    context.locator.applyListing(this, lengths, expectedSegments);
+                    untrackedWriter.queueAllSegments(false);
+                    onListed.run();
                 },
                 this::recordFailure);
     }

@@ -138,7 +138,7 @@ final class WriteBackQueue {
     void waitForSlot(Segment segment, Range range, boolean urgent, Consumer<Boolean> waiter) {
         DirtySegment dirty = dirtySegments.get(segment);
         DirtySlot slot = dirty == null ? null : dirty.slots.get(range.offset());
-        boolean untracked = segment.untrackedRanges.contains(range);
+        boolean untracked = segment.untrackedRanges.overlaps(range);
         if (dirty != null && slot != null) {
             slot.waiter = slot.waiter == null ? waiter : slot.waiter.andThen(waiter);
             if (dirty.queuedSlots.containsKey(range.offset())) {
@@ -152,6 +152,29 @@ final class WriteBackQueue {
             waitForSlot(segment, range, urgent, waiter);
         } else {
             context.scheduler.schedule(0, () -> waiter.accept(!untracked));
+        }
+    }
+
+    /** Has the dirty slots that overlap {@code ranges} written urgently. {@code onComplete} runs at once without any. */
+    void waitForRanges(Segment segment, RangeSet ranges, Runnable onComplete) {
+        DirtySegment dirty = dirtySegments.get(segment);
+        Set<Range> slots = new LinkedHashSet<>();
+        if (dirty != null) {
+            dirty.slots.values().stream()
+                    .map(slot -> slot.range)
+                    .filter(ranges::overlaps)
+                    .forEach(slots::add);
+        }
+        if (slots.isEmpty()) {
+            onComplete.run();
+            return;
+        }
+        for (Range slot : slots) {
+            waitForSlot(segment, slot, true, written -> {
+                if (slots.remove(slot) && slots.isEmpty()) {
+                    onComplete.run();
+                }
+            });
         }
     }
 
@@ -169,7 +192,7 @@ final class WriteBackQueue {
         Set<Long> addresses = new LinkedHashSet<>();
         for (DirtySegment dirty : List.copyOf(dirtySegments.values())) {
             for (DirtySlot slot : List.copyOf(dirty.slots.values())) {
-                dirty.segment.untrackedRanges.add(slot.range);
+                dirty.segment.addUntrackedRange(slot.range);
                 addresses.add(dirty.segment.getAddress(slot.range));
                 finishSlot(dirty, slot, false);
             }
@@ -206,6 +229,11 @@ final class WriteBackQueue {
         return best;
     }
 
+    /** Writes a range back. A device error marks {@code segment} and the directory as failed. */
+    void runCall(Segment segment, Range range, boolean exclusive, Callback<Boolean> callback) {
+        volume.writeBacks.runCall(result -> startCall(segment, range, exclusive, result), callback);
+    }
+
     private int submitSlots(DirtySegment dirty, List<DirtySlot> slots, IntConsumer onComplete) {
         slots.forEach(dirty::dequeueSlot);
         int offset = slots.get(0).range.offset();
@@ -214,8 +242,10 @@ final class WriteBackQueue {
         // Exclusive calls run serially, so a short extent uses one only if no call is in progress.
         boolean exclusive = volume.device.isShared() && (callCount == 0 || bytes >= volume.device.getTurnBytes() / 2);
         callCount++;
-        volume.writeBacks.<Boolean>runCall(
-                callback -> startCall(dirty.segment, range, exclusive, callback),
+        runCall(
+                dirty.segment,
+                range,
+                exclusive,
                 Callback.of(
                         unused -> {
                             callCount--;
@@ -249,7 +279,6 @@ final class WriteBackQueue {
     private void markSegmentFailed(Segment segment, Failure failure) {
         if (!segment.liveRanges.isEmpty()) {
             segment.writeBackFailed = true;
-            context.reportUnreliableSlots(segment.listUnconfirmedRestoredSlots());
             volume.recordWriteBackFailure(failure);
         }
     }
@@ -264,7 +293,7 @@ final class WriteBackQueue {
             dirtySegments.remove(dirty.segment);
         }
         if (written) {
-            dirty.segment.untrackedRanges.remove(slot.range);
+            dirty.segment.removeUnconfirmedRange(slot.range);
         }
         if (written && dirty.segment.pooledRanges.contains(slot.range)) {
             dirty.segment.inactiveRanges.add(slot.range);

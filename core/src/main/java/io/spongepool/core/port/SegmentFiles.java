@@ -1,10 +1,12 @@
 package io.spongepool.core.port;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,7 @@ public interface SegmentFiles {
     /**
      * What was found before the core started. The wait for a hung disk is bounded.
      *
-     * @param segmentLengths by segment id, or empty if the directory could not be listed
+     * @param segmentLengths as from {@link #listSegments}, or empty if the directory could not be listed
      * @param attachment empty if the directory could not be locked, for the cause in {@code failureReason}
      */
     record InitialState(
@@ -72,7 +74,19 @@ public interface SegmentFiles {
 
     InitialState getInitialState();
 
-    /** Lists the lengths of the segments by id. It needs no lock, and fails if the disk is not mounted. */
+    /** {@code listener} runs only if the {@link #writeTestBlock} that follows the initial attachment fails. */
+    void setInitialTestListener(Consumer<Failure> listener);
+
+    /** Returns the last value of {@link #setFailureMarker}, which may be that of the previous process. */
+    boolean hasFailureMarker();
+
+    /** Stores whether the device has recently failed a write-back. */
+    void setFailureMarker(boolean present);
+
+    /**
+     * Lists the lengths of the segments by id, least recently modified first. It needs no lock, and fails if the disk is
+     * not mounted.
+     */
     void listSegments(Callback<Map<Long, Integer>> callback);
 
     /** Creates and locks the directory if necessary. It fails if the disk is not mounted. */
@@ -109,7 +123,8 @@ public interface SegmentFiles {
     /**
      * Submits the dirty pages of a range to the device, and completes when all of its pages are written. Calls are
      * submitted and completed in order, and one is submitted without waiting for the previous one to complete. After a
-     * failure, any page of the segment that was dirty may be clean and not on the disk.
+     * failure, any page of the segment that was dirty may be clean and not on the disk. The next process receives that
+     * failure too.
      */
     void writeBack(long segmentId, Range range, Callback<Boolean> callback);
 

@@ -49,24 +49,25 @@ class DiskFaultTest extends StoreTestBase {
     @CsvSource({"1", "35000"})
     void reportsAllUnconfirmedRestoredSlotsAfterFailedWriteBack(int errorDelayMillis) {
         startStore(disk);
-        List<Long> addresses = writeSlots(8, MIB, 1);
+        List<Long> addresses = writeSlots(20, MIB, 1);
         measureMillisUntil(() -> store.getUnwrittenBytes() == 0);
-        createStore(disk);
-        addresses.subList(0, 7).forEach(address -> store.restore(address, MIB));
-        store.finishRestore();
-        store.free(addresses.get(4), MIB);
-        evictSlots(addresses.subList(0, 2), true);
-        measureMillisUntil(() -> evictionCount == 2);
+        // The store confirms a turn at a time, which at the initial rate has the first eight slots.
+        restartStore(addresses.subList(0, 19), disk);
+        disk.blockCalls("writeBack");
+        store.free(addresses.get(12), MIB);
+        clock.runForMillis(0);
+        disk.unblockCalls("writeBack");
 
         disk.failures.put("writeBack", Failure.Kind.UNAVAILABLE);
         disk.blockCalls("writeBack");
-        evictSlots(addresses.subList(2, 3), true);
         clock.runForMillis(errorDelayMillis);
         disk.unblockCalls("writeBack");
         clock.runForMillis(200);
 
         assertThat(unreliableAddresses)
-                .containsExactlyInAnyOrder(addresses.get(2), addresses.get(3), addresses.get(5), addresses.get(6));
+                .containsExactlyInAnyOrderElementsOf(addresses.subList(8, 19).stream()
+                        .filter(address -> !address.equals(addresses.get(12)))
+                        .toList());
     }
 
     @Test

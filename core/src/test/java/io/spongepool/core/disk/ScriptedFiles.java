@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A directory on a disk with one FIFO queue and seeks. A test can make each kind of call fail or block. */
@@ -71,6 +72,7 @@ public final class ScriptedFiles implements SegmentFiles {
     boolean spaceLags;
     boolean steadyProbes;
     boolean listable = true;
+    boolean failureMarker;
     int largePageBytes = DiskStore.BLOCK_BYTES;
     public int flushesPerSecond;
     int payloadCount;
@@ -159,13 +161,28 @@ public final class ScriptedFiles implements SegmentFiles {
     @Override
     public InitialState getInitialState() {
         return listable
-                ? new InitialState(Optional.of(Map.copyOf(segmentLengths)), Optional.of(createAttachment()), "")
+                ? new InitialState(Optional.of(new TreeMap<>(segmentLengths)), Optional.of(createAttachment()), "")
                 : new InitialState(Optional.empty(), Optional.empty(), "not mounted");
     }
 
     @Override
+    public void setInitialTestListener(Consumer<Failure> listener) {
+        writeTestBlock(Callback.of(unused -> {}, listener));
+    }
+
+    @Override
+    public boolean hasFailureMarker() {
+        return failureMarker;
+    }
+
+    @Override
+    public void setFailureMarker(boolean present) {
+        failureMarker = present;
+    }
+
+    @Override
     public void listSegments(Callback<Map<Long, Integer>> callback) {
-        runCall("listSegments", callback, () -> Map.copyOf(segmentLengths));
+        runCall("listSegments", callback, () -> new TreeMap<>(segmentLengths));
     }
 
     @Override

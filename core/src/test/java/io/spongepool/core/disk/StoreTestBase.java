@@ -53,6 +53,17 @@ public abstract class StoreTestBase implements DiskStore.Listener, EventLog {
         clock.runForMillis(10);
     }
 
+    /** Replaces the store with one that has restored {@code addresses}. */
+    void restartStore(List<Long> addresses, ScriptedFiles... directories) {
+        clock.cancelAllTasks();
+        createStore(directories);
+        for (long address : addresses) {
+            assertThat(store.restore(address, DiskAddress.decode(address).length()))
+                    .isTrue();
+        }
+        store.finishRestore();
+    }
+
     /** Writes to the streams in turn. The result receives the addresses as the writes complete. */
     protected List<Long> writeSlots(int slotCount, int slotBytes, int streamCount) {
         List<Long> addresses = new ArrayList<>();

@@ -35,6 +35,11 @@ public final class VirtualClock implements Scheduler {
         nowNanos = endNanos;
     }
 
+    /** Drops the scheduled tasks, like the end of the process. */
+    void cancelAllTasks() {
+        tasksByNanos.clear();
+    }
+
     /** Advances the time without running a task, like a pause of the process. */
     void pauseForMillis(long millis) {
         nowNanos += millis * Durations.MILLISECOND;

@@ -5,6 +5,7 @@ import io.spongepool.core.status.Problem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Keeps the problems that are listed for an hour, such as lost data, across restarts, as the file {@code events}. */
@@ -28,8 +29,8 @@ public final class EventFile {
 
     private final ReplicatedFile<StoredEvents> file;
 
-    public EventFile(List<Path> directories) {
-        file = new ReplicatedFile<>(directories, "events", StoredEvents.class);
+    public EventFile(List<Path> directories, Predicate<Path> isWritable) {
+        file = new ReplicatedFile<>(directories, isWritable, "events", StoredEvents.class);
     }
 
     public List<StoredEvent> readEvents() {

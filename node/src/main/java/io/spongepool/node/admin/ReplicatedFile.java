@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,10 +42,13 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
     /** One thread for each directory, so that a hung disk delays no other. */
     private record Replica(Path file, Executor executor) {}
 
+    private final Predicate<Path> isWritable;
     private final Class<T> type;
     private final List<Replica> replicas;
 
-    ReplicatedFile(List<Path> directories, String fileName, Class<T> type) {
+    /** {@code isWritable} may block. It must reject a directory whose disk is not mounted. */
+    ReplicatedFile(List<Path> directories, Predicate<Path> isWritable, String fileName, Class<T> type) {
+        this.isWritable = isWritable;
         this.type = type;
         replicas = directories.stream()
                 .map(directory -> new Replica(
@@ -90,7 +94,10 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
         return Optional.empty();
     }
 
-    private static void writeCopy(Path file, Document document) {
+    private void writeCopy(Path file, Document document) {
+        if (!isWritable.test(file.resolveSibling(""))) {
+            return;
+        }
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
         try {
             Files.deleteIfExists(temporaryFile);

@@ -6,6 +6,7 @@ import io.spongepool.core.message.SilentMember;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Keeps a tracker's members across its restarts, as the file {@code members}. */
@@ -30,8 +31,8 @@ public final class RosterFile {
 
     private final ReplicatedFile<StoredRoster> file;
 
-    public RosterFile(List<Path> directories) {
-        file = new ReplicatedFile<>(directories, "members", StoredRoster.class);
+    public RosterFile(List<Path> directories, Predicate<Path> isWritable) {
+        file = new ReplicatedFile<>(directories, isWritable, "members", StoredRoster.class);
     }
 
     /** Returns an empty roster if no copy is readable. */

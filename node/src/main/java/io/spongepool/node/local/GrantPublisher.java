@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +46,8 @@ public final class GrantPublisher implements AutoCloseable {
     private boolean closed;
 
     /** Create it before the core starts, which ends the sessions that have died while the node was down. */
-    public GrantPublisher(LocalSettings settings, GrantService grants, SegmentStore disk, Executor core) {
+    public GrantPublisher(
+            LocalSettings settings, GrantService grants, SegmentStore disk, Predicate<Path> isAttached, Executor core) {
         this.file = InitialGrant.getFile(settings.socket().toAbsolutePath()).toPath();
         this.grants = grants;
         this.disk = disk;
@@ -54,6 +56,7 @@ public final class GrantPublisher implements AutoCloseable {
                 .map(directory -> new TaskDirectory(
                         directory,
                         settings,
+                        isAttached,
                         message -> core.execute(() -> disk.reportWriteBackFailure(directory.toString(), message))))
                 .toList();
         grants.addSessionEndListener(id -> endedSessions.put(formatPrefix(id), System.nanoTime()));

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -47,6 +48,7 @@ final class TaskDirectory {
     final Path path;
 
     private final LocalSettings settings;
+    private final Predicate<Path> isAttached;
     private final Consumer<String> writeBackFailureHandler;
     private final Executor executor = ThreadPools.createPool("task-directory", 2);
     private CompletableFuture<?> check = CompletableFuture.completedFuture(null);
@@ -61,7 +63,12 @@ final class TaskDirectory {
 
     private CompletableFuture<?> writeBack = CompletableFuture.completedFuture(null);
 
-    TaskDirectory(Path diskDirectory, LocalSettings settings, Consumer<String> writeBackFailureHandler) {
+    TaskDirectory(
+            Path diskDirectory,
+            LocalSettings settings,
+            Predicate<Path> isAttached,
+            Consumer<String> writeBackFailureHandler) {
+        this.isAttached = isAttached;
         this.writeBackFailureHandler = writeBackFailureHandler;
         this.path = diskDirectory.resolve("tasks");
         this.settings = settings;
@@ -137,6 +144,9 @@ final class TaskDirectory {
 
     private State prepareDirectory() throws IOException {
         Path parent = requireNonNull(path.getParent());
+        if (!isAttached.test(parent)) {
+            throw new IOException(parent + " was removed, unmounted or replaced");
+        }
         if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
             Files.createDirectory(path);
         }

@@ -14,8 +14,8 @@ public final class BlockDevices {
     /** Returns the sysfs directory of the mount's device. overlayfs, tmpfs and ZFS have none. */
     public static Optional<Path> findDevice(Mount mount) throws IOException {
         Path device = Path.of("/sys/dev/block", mount.deviceNumber());
-        Path source = Path.of(mount.source());
-        if (!Files.exists(device) && source.startsWith("/dev") && Files.exists(source)) {
+        Path source = Mount.decodePath(mount.source());
+        if (!Files.exists(device) && mount.source().startsWith("/dev/") && Files.exists(source)) {
             // btrfs has an anonymous device number.
             device = Path.of(
                     "/sys/class/block", String.valueOf(source.toRealPath().getFileName()));

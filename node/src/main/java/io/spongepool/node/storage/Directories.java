@@ -2,6 +2,7 @@ package io.spongepool.node.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.node.os.SymbolicLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,10 +37,9 @@ public final class Directories {
         return Files.exists(path) || parent == null ? path : findExistingAncestor(parent);
     }
 
-    /** Resolves the symbolic links in the part of {@code path} that exists. */
+    /** Resolves the symbolic links in {@code path}, also those whose targets do not exist. */
     public static Path resolveRealPath(Path path) throws IOException {
-        Path ancestor = findExistingAncestor(path);
-        return ancestor.toRealPath().resolve(ancestor.relativize(path));
+        return SymbolicLinks.resolveLinks(path);
     }
 
     /** Returns the device and inode of the file to which {@code path} leads. */

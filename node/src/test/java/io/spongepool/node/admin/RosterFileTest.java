@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +27,7 @@ final class RosterFileTest {
     void survivesMissingDirectoryAndCorruptCopy(String corruptText) throws IOException {
         Path missing = directory.resolve("missing");
         Path corrupt = Files.createDirectory(directory.resolve("corrupt"));
-        RosterFile file = new RosterFile(List.of(missing, corrupt, directory));
+        RosterFile file = new RosterFile(List.of(missing, corrupt, directory), unused -> true);
         Roster roster = new Roster(7, List.of(new SilentMember(NODE, 0, false)));
         file.writeRoster(roster);
         await().until(() -> Files.exists(corrupt.resolve("members")) && Files.exists(directory.resolve("members")));
@@ -37,13 +38,33 @@ final class RosterFileTest {
     }
 
     @Test
+    void writesNothingBelowMissingMount() throws IOException {
+        Path mountPoint = Files.createDirectory(directory.resolve("data"));
+        Semaphore checks = new Semaphore(0);
+        RosterFile file = new RosterFile(List.of(mountPoint), path -> {
+            checks.release();
+            return !path.equals(mountPoint);
+        });
+
+        // The second check follows the end of the first write.
+        for (int index = 0; index < 2; index++) {
+            file.writeRoster(new Roster(7, List.of()));
+            await().until(checks::tryAcquire);
+        }
+
+        assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
     void readsFormatOneAndCountsDowntimeAsSilence() throws IOException {
         Files.writeString(directory.resolve("members"), """
                 {"formatVersion":1,"writeMillis":2000,"historyMillis":7,"members":[
                 {"address":"worker1:7420","machineId":"worker1","rack":"/rack é","lastReportMillis":1000,"idle":true}]}
                 """);
         long minSilenceMillis = System.currentTimeMillis() - 1000;
-        assertThat(new RosterFile(List.of(directory)).readRoster().members())
+        assertThat(new RosterFile(List.of(directory), unused -> true)
+                        .readRoster()
+                        .members())
                 .singleElement()
                 .matches(member ->
                         member.node().equals(NODE) && member.idle() && member.silenceMillis() >= minSilenceMillis);

@@ -44,10 +44,15 @@ class MountTest {
                 "/dev/sda1 / ext4 defaults 0 1",
                 "/dev/sda2 none swap sw 0 0",
                 "/dev/sdc /data/2 ext4 noauto 0 0");
-        assertThat(Mount.findConfiguredMountPoint(Path.of("/data/1/spill"), fstab))
-                .contains(Path.of("/data/1"));
-        assertThat(Mount.findConfiguredMountPoint(Path.of("/data/2/spill"), fstab))
-                .contains(Path.of("/"));
+        assertThat(ConfiguredMounts.parseFstab(fstab)).containsExactly(Path.of("/data/1"), Path.of("/"));
+    }
+
+    /** The byte 0xe9 alone is valid neither in ASCII nor in UTF-8. */
+    @Test
+    void keepsBytesOfMountPointThatLocaleCannotEncode() {
+        Mount mount = Mount.parseLine("46 22 0:42 / /donn\u00e9es rw - tmpfs donn\u00e9es rw");
+
+        assertThat(mount.mountPoint().toUri().getRawPath()).isEqualTo("/donn%E9es");
     }
 
     @Test
@@ -72,6 +77,7 @@ class MountTest {
     }
 
     private static Mount findMount(String path) {
-        return Mount.findMount(Path.of(path), MOUNT_INFO);
+        return Mount.findMount(
+                Path.of(path), MOUNT_INFO.stream().map(Mount::parseLine).toList());
     }
 }

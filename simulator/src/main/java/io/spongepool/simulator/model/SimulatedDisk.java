@@ -37,6 +37,7 @@ public final class SimulatedDisk implements SegmentFiles {
     private final SimulatedNode node;
     private final Map<Long, SimulatedFile> files = new LinkedHashMap<>();
     private final Queue<Runnable> blockedCalls = new ArrayDeque<>();
+    private boolean failureMarker;
     private boolean hanging;
     private long usedBytes;
     private long lastFreeNanos = Durations.NEVER;
@@ -116,6 +117,20 @@ public final class SimulatedDisk implements SegmentFiles {
     @Override
     public InitialState getInitialState() {
         return new InitialState(Optional.of(listLengths()), Optional.of(createAttachment()), "");
+    }
+
+    /** The simulated start-up has no test write. */
+    @Override
+    public void setInitialTestListener(Consumer<Failure> listener) {}
+
+    @Override
+    public boolean hasFailureMarker() {
+        return failureMarker;
+    }
+
+    @Override
+    public void setFailureMarker(boolean present) {
+        failureMarker = present;
     }
 
     @Override
@@ -225,9 +240,7 @@ public final class SimulatedDisk implements SegmentFiles {
             writeBackEndNanos = Math.max(writeBackEndNanos, nowNanos + pageCache.writeBack(file, range));
             // Unlike other calls, these complete in order.
             process.schedule(writeBackEndNanos - nowNanos, () -> {
-                boolean failed = file.writeFailed;
-                file.writeFailed = false;
-                if (failed) {
+                if (file.writeFailed) {
                     callback.onFailure(DEVICE_ERROR);
                 } else {
                     callback.onSuccess(true);

@@ -93,7 +93,7 @@ final class SimulatedFile {
     /** When the last submitted write ends. */
     long writeEndNanos;
 
-    /** A write has failed, and no call has reported that yet. */
+    /** A write has failed, which every later write-back reports. */
     boolean writeFailed;
 
     static Range alignToPages(Range range) {

@@ -26,7 +26,12 @@ public final class DiskDirectories implements AutoCloseable {
     private final List<NativeSegmentFiles> directories = new ArrayList<>();
 
     /** Throws if a directory is listed twice or another node uses it. An unusable one is reported by the store. */
-    public DiskDirectories(List<Path> paths, MountGuard mountGuard, ByteBufAllocator allocator, Executor core)
+    public DiskDirectories(
+            List<Path> paths,
+            MountGuard mountGuard,
+            WriteBackMarkers markers,
+            ByteBufAllocator allocator,
+            Executor core)
             throws IOException {
         if (paths.size() > MAX_DIRECTORY_COUNT) {
             throw new IllegalArgumentException(
@@ -35,7 +40,11 @@ public final class DiskDirectories implements AutoCloseable {
         long descriptorCount = Math.min(MAX_DESCRIPTOR_COUNT, NativeFile.getDescriptorLimit() / 4);
         for (Path path : paths) {
             directories.add(new NativeSegmentFiles(
-                    new DiskDirectory(path, mountGuard), (int) (descriptorCount / paths.size()), allocator, core));
+                    new DiskDirectory(path, mountGuard),
+                    markers,
+                    (int) (descriptorCount / paths.size()),
+                    allocator,
+                    core));
         }
         waitForAll(directories.stream().map(files -> files.initialListing), LISTING_TIMEOUT_SECONDS);
         waitForAll(
@@ -53,6 +62,12 @@ public final class DiskDirectories implements AutoCloseable {
 
     public List<SegmentFiles> getFiles() {
         return List.copyOf(directories);
+    }
+
+    /** Returns whether {@code path} leads to the disk directory that this node has locked. It blocks, and is thread-safe. */
+    public boolean isAttached(Path path) {
+        return directories.stream()
+                .anyMatch(files -> files.directory.path.equals(path) && files.directory.lock.isIntact());
     }
 
     @Override

@@ -17,7 +17,10 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,14 +55,19 @@ final class DiskDirectory {
 
     Map<Long, Integer> listSegments() throws IOException {
         mountGuard.checkMounted(path);
-        Map<Long, Integer> lengthsById = new HashMap<>();
+        List<Map.Entry<Long, BasicFileAttributes>> files = new ArrayList<>();
         for (long id : Files.notExists(path) ? List.<Long>of() : Directories.listFileNumbers(path, FILE_PREFIX)) {
             try {
-                long length = Files.size(getSegmentPath(id)) & -DiskStore.BLOCK_BYTES;
-                lengthsById.put(id, (int) Math.min(length, DiskAddress.MAX_SEGMENT_BYTES));
+                files.add(Map.entry(id, Files.readAttributes(getSegmentPath(id), BasicFileAttributes.class)));
             } catch (NoSuchFileException ignored) {
                 // The node has deleted it meanwhile.
             }
+        }
+        files.sort(Comparator.comparing(file -> file.getValue().lastModifiedTime()));
+        Map<Long, Integer> lengthsById = new LinkedHashMap<>();
+        for (Map.Entry<Long, BasicFileAttributes> file : files) {
+            long length = file.getValue().size() & -DiskStore.BLOCK_BYTES;
+            lengthsById.put(file.getKey(), (int) Math.min(length, DiskAddress.MAX_SEGMENT_BYTES));
         }
         return lengthsById;
     }

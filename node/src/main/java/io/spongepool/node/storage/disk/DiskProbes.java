@@ -113,12 +113,8 @@ final class DiskProbes {
         }
     }
 
-    private interface Sync {
-        void run() throws IOException;
-    }
-
     /** The file system had space for the page, so a lack of space now is a failure of the device. */
-    private static void waitForDevice(Sync sync) throws IOException {
+    private static void waitForDevice(WriteBackMarkers.Sync sync) throws IOException {
         try {
             sync.run();
         } catch (ErrnoException e) {

@@ -1,20 +1,33 @@
 package io.spongepool.node.storage.disk;
 
+import io.spongepool.node.os.ConfiguredMounts;
 import io.spongepool.node.os.Mount;
-import io.spongepool.node.storage.Directories;
+import io.spongepool.node.os.SymbolicLinks;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Keeps spills off the file system below the mount point of a disk that is not mounted. Thread-safe. */
 public final class MountGuard {
     private final Map<Path, Path> mountPointsByDirectory = new ConcurrentHashMap<>();
     private final String remedy;
+    private final Path fstab;
+    private final List<Path> unitDirectories;
 
     /** {@code remedy} tells how to forget {@code knownMountPoints}, which are those of the previous process. */
     public MountGuard(Map<Path, Path> knownMountPoints, String remedy) {
+        this(knownMountPoints, remedy, Path.of("/"));
+    }
+
+    /** Reads the machine's configuration below {@code rootDirectory}. */
+    MountGuard(Map<Path, Path> knownMountPoints, String remedy, Path rootDirectory) {
+        fstab = rootDirectory.resolve("etc/fstab");
+        unitDirectories =
+                List.of(rootDirectory.resolve("etc/systemd/system"), rootDirectory.resolve("run/systemd/system"));
         mountPointsByDirectory.putAll(knownMountPoints);
         this.remedy = remedy;
     }
@@ -26,23 +39,39 @@ public final class MountGuard {
 
     /** Returns the mount of {@code directory}, which need not exist. Throws if a deeper one is expected. */
     Mount checkMounted(Path directory) throws IOException {
-        Path realPath = Directories.resolveRealPath(directory);
-        Mount mount = Mount.findMount(realPath);
-        checkMountPoint(realPath, mount, Mount.findConfiguredMountPoint(realPath), "mount it, or correct /etc/fstab");
-        checkMountPoint(
-                realPath, mount, Optional.ofNullable(mountPointsByDirectory.get(directory)), "mount it, or " + remedy);
+        Path realPath = SymbolicLinks.resolveLinks(directory);
+        // Unlike a lookup of a mount point itself, one that enters it starts an automount.
+        boolean unused = Files.exists(realPath.resolve("."));
+        return checkMounted(directory, realPath, Mount.listMounts());
+    }
+
+    Mount checkMounted(Path directory, Path realPath, List<Mount> mounts) throws IOException {
+        Mount mount = Mount.findMount(realPath, mounts);
+        if (mount.isAutofs()) {
+            throw new IOException("The automount of " + mount.mountPoint() + " has failed; mount it");
+        }
+        // A call on a mount that does not contain the directory could hang, as on a dead NFS server.
+        Predicate<Path> inspectable = path -> {
+            Path mountPoint = Mount.findMount(path, mounts).mountPoint();
+            return realPath.startsWith(mountPoint) || directory.startsWith(mountPoint);
+        };
+        for (Path mountPoint : ConfiguredMounts.readFstab(fstab)) {
+            Path realMountPoint = SymbolicLinks.resolveLinks(mountPoint, inspectable);
+            checkMountPoint(realPath, mount, realMountPoint, "correct " + fstab);
+        }
+        for (Path mountPoint : ConfiguredMounts.readUnits(unitDirectories)) {
+            checkMountPoint(realPath, mount, mountPoint, "disable its systemd unit");
+        }
+        checkMountPoint(realPath, mount, mountPointsByDirectory.getOrDefault(directory, mount.mountPoint()), remedy);
         if (mount.mountPoint().getNameCount() > 0) {
             mountPointsByDirectory.put(directory, mount.mountPoint());
         }
         return mount;
     }
 
-    private static void checkMountPoint(Path realPath, Mount actual, Optional<Path> expected, String advice)
-            throws IOException {
-        if (expected.isPresent()
-                && realPath.startsWith(expected.get())
-                && !actual.mountPoint().startsWith(expected.get())) {
-            throw new IOException(expected.get() + " is not mounted; " + advice);
+    private static void checkMountPoint(Path realPath, Mount actual, Path expected, String advice) throws IOException {
+        if (realPath.startsWith(expected) && !actual.mountPoint().startsWith(expected)) {
+            throw new IOException(expected + " is not mounted; mount it, or " + advice);
         }
     }
 }

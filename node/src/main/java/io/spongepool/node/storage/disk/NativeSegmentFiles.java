@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +65,9 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     final CompletableFuture<Map<Long, Integer>> initialListing;
     final CompletableFuture<Attachment> initialAttachment;
 
+    private final CompletableFuture<Boolean> initialTest;
     private final DescriptorCache descriptors;
+    private final WriteBackMarkers markers;
     private final ByteBufAllocator allocator;
     private final Executor core;
     private final List<ExecutorService> pools = new ArrayList<>();
@@ -82,11 +85,18 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
 
     private @Nullable InitialState initialState;
     private @Nullable ReadBatch readBatch;
-    private volatile boolean rangeSyncWorks = true;
+    /** False until a test write has shown it. */
+    private volatile boolean rangeSyncWorks;
 
     /** Starts to list and attach the directory in the background, since the disk may hang. */
-    NativeSegmentFiles(DiskDirectory directory, int maxDescriptorCount, ByteBufAllocator allocator, Executor core) {
+    NativeSegmentFiles(
+            DiskDirectory directory,
+            WriteBackMarkers markers,
+            int maxDescriptorCount,
+            ByteBufAllocator allocator,
+            Executor core) {
         this.directory = directory;
+        this.markers = markers;
         this.allocator = allocator;
         this.core = core;
         descriptors = new DescriptorCache(directory::getSegmentPath, maxDescriptorCount);
@@ -94,7 +104,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
         // The chunks of a disk that is read-only, frozen or full are still readable.
         initialListing = startInitialCall(directory::listSegments);
         initialAttachment = startInitialCall(this::attachDirectory);
-        startHint(checker, () -> initialAttachment.isCompletedExceptionally() || writeTestPage());
+        initialTest = startInitialCall(() -> initialAttachment.isCompletedExceptionally() || writeTestPage());
     }
 
     @Override
@@ -117,6 +127,25 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
                     .getNow(new InitialState(lengths, Optional.empty(), describeStartError(null)));
         }
         return initialState;
+    }
+
+    @Override
+    public void setInitialTestListener(Consumer<Failure> listener) {
+        var unused = initialTest.whenComplete((result, error) -> {
+            if (error != null && error.getCause() instanceof IOException cause && !ErrnoException.isTransient(cause)) {
+                core.execute(() -> listener.accept(createFailure(cause)));
+            }
+        });
+    }
+
+    @Override
+    public boolean hasFailureMarker() {
+        return markers.hasFailed(directory.path);
+    }
+
+    @Override
+    public void setFailureMarker(boolean present) {
+        markers.setFailed(directory.path, present);
     }
 
     @Override
@@ -236,14 +265,12 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     public void writeBack(long segmentId, Range range, Callback<Boolean> callback) {
         Call<Boolean> submit =
                 createAction(segmentId, Mode.READ, file -> file.startWriteBack(range.offset(), range.length()));
-        Call<Boolean> wait = createAction(segmentId, Mode.READ, file -> waitForWrite(file, range));
-        startTransfer(writeSubmitter, submit, writeWaiter, wait, callback);
+        startTransfer(writeSubmitter, submit, writeWaiter, () -> waitForWrite(segmentId, range), callback);
     }
 
     @Override
     public void writeBackExclusively(long segmentId, Range range, Callback<Boolean> callback) {
-        Call<Boolean> wait = createAction(segmentId, Mode.READ, file -> waitForWrite(file, range));
-        startTransfer(writeSubmitter, () -> true, writeWaiter, wait, callback);
+        startTransfer(writeSubmitter, () -> true, writeWaiter, () -> waitForWrite(segmentId, range), callback);
     }
 
     @Override
@@ -317,6 +344,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
                     directory.checkIdentity();
                     Files.deleteIfExists(directory.getSegmentPath(segmentId));
                     descriptors.closeSegment(segmentId);
+                    markers.removeSegment(segmentId);
                     return true;
                 },
                 callback);
@@ -345,7 +373,18 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
         return true;
     }
 
-    private void waitForWrite(NativeFile file, Range range) throws IOException {
+    private boolean waitForWrite(long segmentId, Range range) throws IOException {
+        // The test decides rangeSyncWorks.
+        initialTest.exceptionally(error -> false).join();
+        if (markers.wasSyncInterrupted(segmentId)) {
+            createAction(segmentId, Mode.WRITE, file -> SlotCopier.rewriteCachedBlocks(file, range, allocator))
+                    .run();
+        }
+        return createAction(segmentId, Mode.READ, file -> markers.runSync(segmentId, () -> syncRange(file, range)))
+                .run();
+    }
+
+    private void syncRange(NativeFile file, Range range) throws IOException {
         if (rangeSyncWorks) {
             file.writeBackRange(range.offset(), range.length());
         } else {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.SegmentFiles.Range;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Copies consecutive slots to a file, with few system calls for small ones. */
 final class SlotCopier {
@@ -42,6 +44,25 @@ final class SlotCopier {
                 position += DiskStore.getSlotBytes(slot.length());
             }
             file.writeDirectly(List.of(copy.slice(0, length)), offset);
+        }
+    }
+
+    /** Makes the cached blocks of {@code range} dirty. The kernel does not retry the pages of a failed write-back. */
+    static void rewriteCachedBlocks(NativeFile file, Range range, ByteBufAllocator allocator) throws IOException {
+        int[] offsets = IntStream.iterate(
+                        range.offset(), offset -> offset < range.getEnd(), offset -> offset + DiskStore.BLOCK_BYTES)
+                .toArray();
+        boolean[] cached = file.findCachedPages(offsets, range.getEnd());
+        ByteBuf block = allocator.directBuffer(DiskStore.BLOCK_BYTES).writerIndex(DiskStore.BLOCK_BYTES);
+        try {
+            for (int index = 0; index < offsets.length; index++) {
+                if (cached[index]) {
+                    file.readFully(block.nioBuffer(), offsets[index]);
+                    file.writeFully(List.of(block.nioBuffer()), offsets[index]);
+                }
+            }
+        } finally {
+            block.release();
         }
     }
 

@@ -24,6 +24,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -270,16 +272,7 @@ class NativeSegmentFilesTest {
     void reportsChunksThatCannotBeWrittenBack() throws IOException {
         Path directory = root.resolve("disk");
         startStore(createSettings(List.of(directory), Long.MAX_VALUE, 0, WRITE_RATE));
-        CompletableFuture<Set<Long>> failedAddresses = new CompletableFuture<>();
-        store.setListener(new DiskStore.Listener() {
-            @Override
-            public void onWriteBack(long bytes) {}
-
-            @Override
-            public void onWriteBackFailure(Set<Long> addresses) {
-                failedAddresses.complete(addresses);
-            }
-        });
+        CompletableFuture<Set<Long>> failedAddresses = listenForWriteBackFailure();
         List<Chunk> chunks = driver.writeChunks(store, 4, MIB);
         Files.move(directory, root.resolve("moved"));
         Files.createFile(directory);
@@ -318,8 +311,11 @@ class NativeSegmentFilesTest {
         openStore(createSettings(List.of(second, first), 64 * MIB, 0, WRITE_RATE));
         assertThat(restored).allMatch(chunk -> store.restore(chunk.address(), MIB));
         assertThat(restored).noneMatch(chunk -> store.restore(chunk.address(), MIB));
-        assertThat(store.restore(new DiskAddress(1, 0, MIB).encode(), MIB)).isFalse();
+        long missingAddress = new DiskAddress(1, 0, MIB).encode();
+        assertThat(store.restore(missingAddress, MIB)).isTrue();
         store.finishRestore();
+        assertThat(store.isInFailedDirectory(missingAddress)).isTrue();
+        store.free(missingAddress, MIB);
 
         assertThat(store.getAvailableBytes()).isEqualTo(58 * MIB);
         await().atMost(TIMEOUT).until(() -> TestMount.measureDiskUsage(root) < 7 * MIB);
@@ -345,6 +341,55 @@ class NativeSegmentFilesTest {
         assertThat(findEvictedSlots(chunks)).hasSizeGreaterThan(chunks.size() / 2);
         assertThat(store.getUnwrittenBytes()).isZero();
         driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void reportsRestoredChunksWhoseErrorThePreviousProcessReceived() throws IOException {
+        Settings settings = createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE);
+        startStore(settings);
+        List<Chunk> chunks = driver.writeChunks(store, 4, MIB);
+        opened.close();
+        long segmentId = DiskAddress.decode(chunks.get(0).address()).segmentId();
+        assertThatThrownBy(() -> new WriteBackMarkers(temporaryDirectory).runSync(segmentId, () -> {
+                    throw new IOException("Input/output error");
+                }))
+                .hasMessage("Input/output error");
+
+        openStore(settings);
+        CompletableFuture<Set<Long>> failedAddresses = listenForWriteBackFailure();
+        assertThat(chunks).allMatch(chunk -> store.restore(chunk.address(), MIB));
+        store.finishRestore();
+
+        assertThat(failedAddresses
+                        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                        .join())
+                .containsExactlyInAnyOrderElementsOf(
+                        chunks.stream().map(Chunk::address).toList());
+        driver.verifyChunks(store, chunks);
+    }
+
+    /** The interrupted call may have consumed an error, after which the pages are clean and not on the device. */
+    @Test
+    void rewritesCachedChunksAfterProcessEndedDuringWriteBack() throws IOException {
+        Settings settings = createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE);
+        startStore(settings);
+        List<Chunk> chunks = driver.writeChunks(store, 4, MIB);
+        opened.close();
+        Path segment = Files.setLastModifiedTime(listSegments(root).get(0), FileTime.fromMillis(0));
+        Path markerDirectory = Files.createDirectories(temporaryDirectory.resolve("write-back"));
+        Files.createFile(markerDirectory.resolve(
+                "pending-" + DiskAddress.decode(chunks.get(0).address()).segmentId()));
+
+        openStore(settings);
+        assertThat(chunks).allMatch(chunk -> store.restore(chunk.address(), MIB));
+        store.finishRestore();
+
+        await().atMost(TIMEOUT).until(() -> store.getUnwrittenBytes() == 0);
+        assertThat(Files.getLastModifiedTime(segment).toMillis()).isPositive();
+        assertThat(opened.listFailedDirectories()).isEmpty();
+        driver.verifyChunks(store, chunks);
+        freeChunks(store, chunks);
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(markerDirectory).isEmptyDirectory());
     }
 
     @Test
@@ -477,6 +522,20 @@ class NativeSegmentFilesTest {
         return count;
     }
 
+    private CompletableFuture<Set<Long>> listenForWriteBackFailure() {
+        CompletableFuture<Set<Long>> failedAddresses = new CompletableFuture<>();
+        store.setListener(new DiskStore.Listener() {
+            @Override
+            public void onWriteBack(long bytes) {}
+
+            @Override
+            public void onWriteBackFailure(Set<Long> addresses) {
+                failedAddresses.complete(addresses);
+            }
+        });
+        return failedAddresses;
+    }
+
     private void assumeCacheCanBeDropped() throws IOException {
         assumeFalse(
                 List.of("tmpfs", "overlay").contains(Files.getFileStore(root).type()), "needs a disk file system");
@@ -504,7 +563,8 @@ class NativeSegmentFilesTest {
     }
 
     private void openStore(Settings settings) throws IOException {
-        opened = new OpenStore(settings.directories(), settings.store(), driver);
+        opened = new OpenStore(
+                settings.directories(), settings.store(), new WriteBackMarkers(temporaryDirectory), driver);
         store = opened.store;
     }
 

@@ -24,10 +24,15 @@ final class OpenStore implements Scheduler, EventLog, AutoCloseable {
     private final SegmentStore target;
     private boolean closed;
 
-    OpenStore(List<Path> paths, DiskSettings settings, StoreDriver driver) throws IOException {
+    OpenStore(List<Path> paths, DiskSettings settings, WriteBackMarkers markers, StoreDriver driver)
+            throws IOException {
         this.driver = driver;
         directories = new DiskDirectories(
-                paths, new MountGuard(Map.of(), ""), driver.allocator, task -> driver.core.execute(addLock(task)));
+                paths,
+                new MountGuard(Map.of(), ""),
+                markers,
+                driver.allocator,
+                task -> driver.core.execute(addLock(task)));
         target = new SegmentStore(directories.getFiles(), settings, this, new SplittableRandom(), this);
         store = (DiskStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {DiskStore.class}, (proxy, method, arguments) -> {

@@ -1,0 +1,110 @@
+package io.spongepool.node.storage.disk;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps write-back errors across restarts, because Linux reports each only once. A marker is an empty file in the memory
+ * directory, so a full tmpfs has room for it. Thread-safe.
+ */
+public final class WriteBackMarkers {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteBackMarkers.class);
+    private static final String PENDING_PREFIX = "pending-";
+    private static final String REFUSED_PREFIX = "refused-";
+    private static final String FAILED_PREFIX = "failed-";
+
+    /** A call that waits for the device, and so consumes the file's write-back error. */
+    interface Sync {
+        void run() throws IOException;
+    }
+
+    private final Path directory;
+    private final Set<String> names = ConcurrentHashMap.newKeySet();
+    private final Set<String> inheritedNames;
+
+    public WriteBackMarkers(Path memoryDirectory) throws IOException {
+        directory = memoryDirectory.resolve("write-back");
+        if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+                files.forEach(file -> names.add(file.getFileName().toString()));
+            }
+        }
+        inheritedNames = Set.copyOf(names);
+    }
+
+    /** Recreates the markers that were removed or could not be created. */
+    public synchronized void restoreFiles() {
+        names.stream().filter(name -> Files.notExists(directory.resolve(name))).forEach(this::createFile);
+    }
+
+    /** Returns whether an earlier process ended during a {@link #runSync}, which may have consumed an error. */
+    boolean wasSyncInterrupted(long segmentId) {
+        return inheritedNames.contains(PENDING_PREFIX + segmentId);
+    }
+
+    /** Runs {@code sync}, one at a time for a segment. After a failure, all later calls for that segment fail too. */
+    void runSync(long segmentId, Sync sync) throws IOException {
+        if (names.contains(REFUSED_PREFIX + segmentId)) {
+            throw new IOException("An earlier write-back of " + DiskDirectory.FILE_PREFIX + segmentId + " has failed");
+        }
+        setMarker(PENDING_PREFIX + segmentId, true);
+        try {
+            sync.run();
+        } catch (IOException e) {
+            setMarker(REFUSED_PREFIX + segmentId, true);
+            throw e;
+        } finally {
+            // One successful call does not cover the other ranges of an interrupted segment.
+            setMarker(PENDING_PREFIX + segmentId, wasSyncInterrupted(segmentId));
+        }
+    }
+
+    void removeSegment(long segmentId) {
+        setMarker(PENDING_PREFIX + segmentId, false);
+        setMarker(REFUSED_PREFIX + segmentId, false);
+    }
+
+    boolean hasFailed(Path diskDirectory) {
+        return names.contains(formatFailureName(diskDirectory));
+    }
+
+    void setFailed(Path diskDirectory, boolean failed) {
+        setMarker(formatFailureName(diskDirectory), failed);
+    }
+
+    private synchronized void setMarker(String name, boolean present) {
+        if (present && names.add(name)) {
+            createFile(name);
+        } else if (!present && names.remove(name)) {
+            try {
+                Files.deleteIfExists(directory.resolve(name));
+            } catch (IOException e) {
+                LOG.debug("Cannot delete {} in {}", name, directory, e);
+            }
+        }
+    }
+
+    private void createFile(String name) {
+        try {
+            if (Files.notExists(directory)) {
+                Files.createDirectory(directory);
+            }
+            Files.createFile(directory.resolve(name));
+        } catch (IOException e) {
+            LOG.debug("Cannot create {} in {}", name, directory, e);
+        }
+    }
+
+    private static String formatFailureName(Path diskDirectory) {
+        return FAILED_PREFIX + UUID.nameUUIDFromBytes(diskDirectory.toString().getBytes(StandardCharsets.UTF_8));
+    }
+}
