@@ -13,8 +13,6 @@ final class RangeReader implements Closeable {
     /** Callers that read this much have their own buffer, so they need no heap for another. */
     private static final int MIN_UNBUFFERED_BYTES = 8 << 10;
 
-    private static final byte[] NO_BUFFER = {};
-
     private final StoredFile file;
     private final LocalTail tail;
     private final long fileLength;
@@ -24,7 +22,7 @@ final class RangeReader implements Closeable {
     /** Not a channel, which an interrupt would close. */
     private @Nullable RandomAccessFile tailInput;
 
-    private byte[] buffer = NO_BUFFER;
+    private ReadBuffer buffer = ReadBuffer.EMPTY;
     private long bufferStart;
     private long bufferEnd;
 
@@ -41,7 +39,7 @@ final class RangeReader implements Closeable {
         if (!isBuffered(position)) {
             fillBuffer(position);
         }
-        return buffer[(int) (position - bufferStart)] & 0xFF;
+        return buffer.bytes[(int) (position - bufferStart)] & 0xFF;
     }
 
     /** Requires a range within the file. Returns how many bytes it has read, which is at least 1. */
@@ -53,12 +51,13 @@ final class RangeReader implements Closeable {
             fillBuffer(position);
         }
         int copiedBytes = (int) Math.min(count, bufferEnd - position);
-        System.arraycopy(buffer, (int) (position - bufferStart), target, offset, copiedBytes);
+        System.arraycopy(buffer.bytes, (int) (position - bufferStart), target, offset, copiedBytes);
         return copiedBytes;
     }
 
     @Override
     public void close() throws IOException {
+        buffer.release();
         if (tailInput != null) {
             tailInput.close();
         }
@@ -75,13 +74,14 @@ final class RangeReader implements Closeable {
         bufferStart = position;
         bufferEnd = position;
         try {
-            if (buffer.length == 0) {
-                buffer = new byte[(int) Math.min(StoredInputStream.BUFFER_BYTES, fileLength)];
+            if (buffer.bytes.length == 0) {
+                buffer = ReadBuffer.allocate((int) Math.min(StoredInputStream.BUFFER_BYTES, fileLength));
             }
         } catch (OutOfMemoryError e) {
             throw file.handleReadFailure(e);
         }
-        bufferEnd += readUnbuffered(position, buffer, 0, (int) Math.min(buffer.length, fileLength - position));
+        bufferEnd +=
+                readUnbuffered(position, buffer.bytes, 0, (int) Math.min(buffer.bytes.length, fileLength - position));
     }
 
     private int readUnbuffered(long position, byte[] target, int offset, int count) throws IOException {

@@ -48,7 +48,12 @@ public final class StoredFile {
     }
 
     /** Returns a new buffered stream at position 0. The output stream must have been closed. */
-    public synchronized StoredInputStream openInputStream() throws IOException {
+    public StoredInputStream openInputStream() throws IOException {
+        Cleanup.runUnreachable();
+        return createInputStream();
+    }
+
+    private synchronized StoredInputStream createInputStream() throws IOException {
         Throwable failure = writeFailure;
         if (failure != null) {
             // The engine has ignored the failure, so it has no other copy of the content.
@@ -204,7 +209,7 @@ public final class StoredFile {
         return failureRecord.describeFailure("write", name, cause);
     }
 
-    private void closeReader(@Nullable RangeReader reader) {
+    void closeReader(@Nullable RangeReader reader) {
         try {
             if (reader != null) {
                 reader.close();

@@ -13,6 +13,7 @@ public final class StoredInputStream extends InputStream {
 
     private final StoredFile file;
     private final long fileLength;
+    private final Cleanup abandonment;
     private @Nullable RangeReader reader;
     private long position;
 
@@ -20,6 +21,8 @@ public final class StoredInputStream extends InputStream {
         this.file = file;
         this.fileLength = file.getLength();
         this.reader = reader;
+        // Pig leaves the stream of an unfinished iterator to the garbage collector, as a FileInputStream allows.
+        this.abandonment = Cleanup.register(this, () -> file.closeReader(reader));
     }
 
     @Override
@@ -79,7 +82,7 @@ public final class StoredInputStream extends InputStream {
     public void close() {
         RangeReader releasedReader = reader;
         reader = null;
-        if (releasedReader != null) {
+        if (releasedReader != null && abandonment.cancel()) {
             file.releaseReader(releasedReader, position == fileLength);
         }
     }
