@@ -14,13 +14,13 @@ public final class RetryPolicy {
     private RetryPolicy() {}
 
     /**
-     * Returns whether the attempt must spill to local disk. A task that has no retries always uses the pool.
+     * Returns whether the attempt must spill to local disk.
      *
      * @param attemptNumber 0 for a task's first attempt
      * @param maxFailureCount the number of failed attempts that fails the job
      */
     public static boolean isLastAttempt(int attemptNumber, int maxFailureCount) {
-        return maxFailureCount > 1 && attemptNumber >= maxFailureCount - 1;
+        return attemptNumber >= maxFailureCount - 1;
     }
 
     /** As {@link #isLastAttempt}, for the number in a MapReduce attempt's id. */

@@ -70,6 +70,12 @@ class SpillStoreTest {
     }
 
     @Test
+    void treatsOnlyAttemptAsLast() {
+        assertThat(RetryPolicy.isLastAttempt(0, 1)).isTrue();
+        assertThat(RetryPolicy.isLastAttempt(0, 2)).isFalse();
+    }
+
+    @Test
     void continuesRefusedFileAndLaterFilesOnLocalDisk() throws IOException {
         try (SpillStore store = createStore(0)) {
             StoredFile refused = writeFile(store, "refused", CONTENT.length);

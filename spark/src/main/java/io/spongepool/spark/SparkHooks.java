@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskContext$;
 import org.apache.spark.io.NioBufferedFileInputStream;
@@ -44,6 +45,7 @@ public final class SparkHooks {
     public static void submitTasks(TaskSet tasks) {
         if (tasks.properties() != null) {
             TaskAccumulators.registerOnDriver(tasks.properties());
+            AttemptLimit.publishOnDriver(SparkEnv.get().conf(), tasks.properties());
         }
     }
 

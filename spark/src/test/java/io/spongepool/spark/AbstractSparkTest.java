@@ -53,11 +53,12 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
     }
 
     private void verifyLargeShuffle(String setting) throws IOException {
-        List<String> settings = List.of("shuffle.sort.bypassMergeThreshold=200", "task.maxFailures=1", setting);
+        List<String> settings = List.of("shuffle.sort.bypassMergeThreshold=200", "task.maxFailures=2", setting);
         try (JobProcess stock = startJob("large-shuffle", List.of(), settings);
                 JobProcess job = startJob("large-shuffle", getAgentOptions(), settings)) {
             assertThat(job.waitForResults()).isEqualTo(stock.waitForResults());
             assertThat(job.findLogLines("Spongepool is")).isEmpty();
+            assertThat(job.findLogLines("Lost task")).isEmpty();
             assertThat(job.findLogLines(" in 2 files to Spongepool")).hasSize(1);
             assertThat(verifyStoredBytes(job)).isGreaterThan(290L << 20);
             assertThat(readSpilledBytes(job)).isZero();
@@ -132,11 +133,12 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
                 "memory.fraction=0.01",
                 "buffer.pageSize=256k",
                 "task.cpus=2",
-                "task.maxFailures=1"));
+                "task.maxFailures=2"));
         try (JobProcess stock = startJob("chained-operators", List.of(), settings);
                 JobProcess job = startJob("chained-operators", getAgentOptions(), settings)) {
             assertThat(job.waitForResults()).isEqualTo(stock.waitForResults());
             assertThat(job.findLogLines("Spongepool is")).isEmpty();
+            assertThat(job.findLogLines("Lost task")).isEmpty();
             // Spark's metric omits the spills of a map that is being read, and intermediate merges.
             assertThat(readSpilledBytes(job)).isPositive().isLessThan(verifyStoredBytes(job));
             assertClusterIsEmpty();
@@ -208,6 +210,19 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
                     .hasSize(IgnoredFailureJobs.JOB_COUNT)
                     .allMatch(line -> line.contains("Spongepool could not read"));
             assertThat(job.findLogLines("Lost task 0.0")).anyMatch(line -> line.contains("Spongepool could not read"));
+        }
+    }
+
+    @Test
+    void givesOnlyAttemptLocalDiskWithSubstitutedLimit() throws IOException {
+        List<String> settings = List.of("-Dfailure.limit=1 ", "task.maxFailures=${system:failure.limit}");
+        try (JobProcess job = startJob("barrier", getAgentOptions(), settings)) {
+            job.waitForBarrier();
+            job.releaseBarrier();
+            assertThat(job.waitForResults()).isEqualTo(computeBarrierJobResults());
+            assertThat(job.findLogLines("because its failure could fail the job"))
+                    .hasSize(1);
+            assertThat(job.findLogLines("files to Spongepool")).isEmpty();
         }
     }
 

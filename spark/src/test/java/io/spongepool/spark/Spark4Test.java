@@ -48,10 +48,11 @@ class Spark4Test extends AbstractSparkTest {
                 "memory.offHeap.enabled=true",
                 "memory.offHeap.size=256m",
                 "master=local-cluster[1,2,4096]",
-                "task.maxFailures=1");
+                "task.maxFailures=2");
         try (JobProcess job = startJob("parquet-group", getAgentOptions(), settings)) {
             assertThat(job.waitForResults()).containsExactly("[[0,166833], [1,166167], [2,166500]]");
             assertThat(job.findLogLines("CometNativeShuffle")).isNotEmpty();
+            assertThat(job.findLogLines("Lost task")).isEmpty();
             assertThat(job.findLogLines("Spongepool is")).isEmpty();
         }
     }
