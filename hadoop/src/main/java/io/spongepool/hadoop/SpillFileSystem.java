@@ -8,11 +8,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.LocalDirAllocator;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.util.Progressable;
@@ -25,13 +29,16 @@ final class SpillFileSystem extends RawLocalFileSystem {
     /** Nothing can be created below /dev/null, so an operation that is not redirected fails instead of using a disk. */
     private static final String SPILL_PREFIX = "/dev/null/spongepool/";
 
+    private static final Pattern SPILL_PATH = Pattern.compile(SPILL_PREFIX + "(?<bytes>-?[0-9]+)/(?<name>.+)");
+
     private final SpillStore store;
-    private final LocalFileAllocator allocator;
+    private final LongFunction<LocalFileAllocator> allocatorFactory;
     private final Map<String, StoredFile> runs = new ConcurrentHashMap<>();
 
-    SpillFileSystem(SpillStore store, Configuration configuration, LocalFileAllocator allocator) {
+    /** {@code allocatorFactory} takes the expected size of a run. */
+    SpillFileSystem(SpillStore store, Configuration configuration, LongFunction<LocalFileAllocator> allocatorFactory) {
         this.store = store;
-        this.allocator = allocator;
+        this.allocatorFactory = allocatorFactory;
         try {
             initialize(getUri(), configuration);
         } catch (IOException e) {
@@ -39,9 +46,19 @@ final class SpillFileSystem extends RawLocalFileSystem {
         }
     }
 
-    /** Accepts a relative name or an earlier result, from which Hadoop derives the name of a merge's output. */
+    /** Returns the path of an existing run. */
     static Path getSpillPath(String name) {
-        return new Path(name.startsWith(SPILL_PREFIX) ? name : SPILL_PREFIX + name);
+        return getSpillPath(name, LocalDirAllocator.SIZE_UNKNOWN);
+    }
+
+    /**
+     * Accepts a relative name or an earlier result, from which Hadoop derives the name of a merge's output. The path
+     * carries {@code expectedBytes}, because Hadoop adds suffixes to it before it creates the run.
+     */
+    static Path getSpillPath(String name, long expectedBytes) {
+        Matcher earlierPath = SPILL_PATH.matcher(name);
+        return new Path(
+                SPILL_PREFIX + expectedBytes + "/" + (earlierPath.matches() ? earlierPath.group("name") : name));
     }
 
     boolean hasSession() {
@@ -49,7 +66,7 @@ final class SpillFileSystem extends RawLocalFileSystem {
     }
 
     private static boolean isSpillPath(Path path) {
-        return getKey(path).startsWith(SPILL_PREFIX);
+        return SPILL_PATH.matcher(path.toUri().getPath()).matches();
     }
 
     @Override
@@ -62,7 +79,8 @@ final class SpillFileSystem extends RawLocalFileSystem {
         if (!overwrite && exists(path)) {
             throw new FileAlreadyExistsException("Spill " + path + " already exists");
         }
-        StoredFile run = store.createFile(path.getName(), allocator);
+        long expectedBytes = Long.parseLong(getPathGroup(path, "bytes"));
+        StoredFile run = store.createFile(path.getName(), allocatorFactory.apply(expectedBytes));
         putRun(path, run);
         return new FSDataOutputStream(new RunOutputStream(run, statistics), null);
     }
@@ -128,6 +146,10 @@ final class SpillFileSystem extends RawLocalFileSystem {
     }
 
     private static String getKey(Path path) {
-        return path.toUri().getPath();
+        return getPathGroup(path, "name");
+    }
+
+    private static String getPathGroup(Path spillPath, String groupName) {
+        return SPILL_PATH.matcher(spillPath.toUri().getPath()).replaceFirst("${" + groupName + "}");
     }
 }

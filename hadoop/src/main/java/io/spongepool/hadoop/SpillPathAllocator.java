@@ -31,7 +31,7 @@ final class SpillPathAllocator extends LocalDirAllocator {
     public Path getLocalPathForWrite(String name, long size, Configuration configuration, boolean checkWrite)
             throws IOException {
         return configuration instanceof MergeConfiguration && ((MergeConfiguration) configuration).isRedirected()
-                ? SpillFileSystem.getSpillPath(name)
+                ? SpillFileSystem.getSpillPath(name, size)
                 : stock.getLocalPathForWrite(name, size, configuration, checkWrite);
     }
 }

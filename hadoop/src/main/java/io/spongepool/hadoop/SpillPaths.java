@@ -32,7 +32,7 @@ final class SpillPaths extends MapOutputFile {
         // Hadoop renames a map's only spill to its final output.
         boolean isFinalOutput = spillIndex == 0 && Thread.currentThread().equals(flushThread);
         return !isFinalOutput && store.tryOpen()
-                ? getMapRunPath(spillIndex)
+                ? SpillFileSystem.getSpillPath(getMapRunPath(spillIndex).getName(), size)
                 : stock.getSpillFileForWrite(spillIndex, size);
     }
 
@@ -53,7 +53,9 @@ final class SpillPaths extends MapOutputFile {
 
     @Override
     public Path getInputFileForWrite(TaskID mapId, long size) throws IOException {
-        return store.tryOpen() ? getInputFile(mapId.getId()) : stock.getInputFileForWrite(mapId, size);
+        return store.tryOpen()
+                ? SpillFileSystem.getSpillPath(getInputFile(mapId.getId()).getName(), size)
+                : stock.getInputFileForWrite(mapId, size);
     }
 
     @Override

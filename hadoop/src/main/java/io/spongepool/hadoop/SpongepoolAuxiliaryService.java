@@ -55,7 +55,7 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
 
     @Override
     public void initializeContainer(ContainerInitializationContext context) {
-        executor.execute(() -> {
+        submitRequest(() -> {
             if (new AnnouncedContainers(getRecoveryPath()).addContainer(context.getContainerId())) {
                 long memoryBytes = context.getResource().getMemorySize() << 20;
                 sendRequest(
@@ -66,7 +66,7 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
 
     @Override
     public void stopContainer(ContainerTerminationContext context) {
-        executor.execute(() -> {
+        submitRequest(() -> {
             sendRequest(admin ->
                     admin.closeContainerSessions(context.getContainerId().toString()));
             new AnnouncedContainers(getRecoveryPath()).removeContainer(context.getContainerId());
@@ -78,8 +78,7 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
 
     @Override
     public void stopApplication(ApplicationTerminationContext context) {
-        executor.execute(
-                () -> new AnnouncedContainers(getRecoveryPath()).removeApplication(context.getApplicationId()));
+        submitRequest(() -> new AnnouncedContainers(getRecoveryPath()).removeApplication(context.getApplicationId()));
     }
 
     @Override
@@ -91,6 +90,19 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
     protected void serviceStop() throws Exception {
         executor.shutdownNow();
         super.serviceStop();
+    }
+
+    /** YARN halts the NodeManager if an Error, as at its limit on threads, reaches its dispatcher or ends any thread. */
+    private void submitRequest(Runnable request) {
+        runGuarded(() -> executor.execute(() -> runGuarded(request)));
+    }
+
+    private static void runGuarded(Runnable action) {
+        try {
+            action.run();
+        } catch (RuntimeException | Error e) {
+            LOG.warn("The Spongepool service dropped a request: {}", e.toString());
+        }
     }
 
     private void sendRequest(AdminRequest request) {

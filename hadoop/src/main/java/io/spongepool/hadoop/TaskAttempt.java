@@ -1,6 +1,5 @@
 package io.spongepool.hadoop;
 
-import io.spongepool.adapter.LocalFileAllocator;
 import io.spongepool.adapter.RetryPolicy;
 import io.spongepool.adapter.SpillCounter;
 import io.spongepool.adapter.SpillStore;
@@ -10,15 +9,17 @@ import java.io.IOException;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.LocalDirAllocator;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapred.Reporter;
 import org.apache.hadoop.mapreduce.MRConfig;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
 import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.util.DiskChecker.DiskErrorException;
 import org.apache.hadoop.util.VersionInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Connects an attempt's store to Hadoop's counters and local directories. Thread-safe. */
-final class TaskAttempt implements SpillCounter.Sink, LocalFileAllocator {
+final class TaskAttempt implements SpillCounter.Sink {
     private final Configuration configuration;
     private final Reporter reporter;
     private final SpillStore store;
@@ -58,7 +59,7 @@ final class TaskAttempt implements SpillCounter.Sink, LocalFileAllocator {
     }
 
     SpillFileSystem createFileSystem() {
-        return new SpillFileSystem(store, configuration, this);
+        return new SpillFileSystem(store, configuration, expectedBytes -> name -> allocateFile(name, expectedBytes));
     }
 
     void updateCounters() {
@@ -77,11 +78,16 @@ final class TaskAttempt implements SpillCounter.Sink, LocalFileAllocator {
     }
 
     /** A run's name is not unique: a rename frees it, and the attempts of a local job share the directories. */
-    @Override
-    public File allocateFile(String name) throws IOException {
-        return new File(new LocalDirAllocator(MRConfig.LOCAL_DIR)
-                .getLocalPathForWrite("spongepool-" + UUID.randomUUID() + "-" + name, configuration)
-                .toUri()
-                .getPath());
+    private File allocateFile(String name, long expectedBytes) throws IOException {
+        LocalDirAllocator allocator = new LocalDirAllocator(MRConfig.LOCAL_DIR);
+        String uniqueName = "spongepool-" + UUID.randomUUID() + "-" + name;
+        Path path;
+        try {
+            path = allocator.getLocalPathForWrite(uniqueName, expectedBytes, configuration);
+        } catch (DiskErrorException e) {
+            // No directory has room for the whole run, but Spongepool may already have most of it.
+            path = allocator.getLocalPathForWrite(uniqueName, configuration);
+        }
+        return new File(path.toUri().getPath());
     }
 }

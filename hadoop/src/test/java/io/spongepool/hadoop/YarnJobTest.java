@@ -13,8 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.hadoop.examples.terasort.TeraGen;
 import org.apache.hadoop.examples.terasort.TeraSort;
 import org.apache.hadoop.examples.terasort.TeraValidate;
@@ -34,9 +34,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class YarnJobTest {
     private static final int WORKER_COUNT = 3;
     private static final String LOCAL_RUNNER = "-Dmapreduce.framework.name=local";
-
-    /** As in docs/hadoop.md. */
-    private static final String LIBRARY_JAR = HadoopProcess.ADAPTER_JAR + "#spongepool-hadoop.jar";
 
     @AutoClose
     private static LocalCluster cluster;
@@ -242,16 +239,14 @@ class YarnJobTest {
         return cluster.getNodes().subList(0, WORKER_COUNT);
     }
 
-    /** Runs TeraSort with the adapter supplied only through {@code -libjars}. */
+    /** Runs TeraSort with the adapter supplied only by the options for one job in docs/hadoop.md. */
     private static HadoopProcess runTeraSort(YarnCluster target, String... jobArguments) throws Exception {
-        Stream<String> adapterArguments = Stream.of(
-                "-Dmapreduce.application.classpath=" + target.getStockClassPath(),
-                "-libjars",
-                LIBRARY_JAR,
-                REDUCE_PLUGIN,
-                MAP_PLUGIN);
-        return target.runTool(
-                TeraSort.class,
-                Stream.concat(adapterArguments, Stream.of(jobArguments)).toArray(String[]::new));
+        String manual = Files.readString(Path.of("../docs/hadoop.md"));
+        String options = manual.substring(manual.indexOf("-libjars"), manual.indexOf("input output"))
+                .replace("/opt/spongepool/adapters/spongepool-hadoop.jar", HadoopProcess.ADAPTER_JAR);
+        List<String> arguments = new ArrayList<>(List.of(options.split("[\\s\\\\]+", 0)));
+        arguments.add("-Dmapreduce.application.classpath=" + target.getStockClassPath());
+        arguments.addAll(List.of(jobArguments));
+        return target.runTool(TeraSort.class, arguments.toArray(String[]::new));
     }
 }
