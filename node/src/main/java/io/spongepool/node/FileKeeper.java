@@ -4,6 +4,7 @@ import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.storage.memory.MemoryDirectory;
+import io.spongepool.node.storage.memory.MemoryDirectoryAccess;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,21 +96,25 @@ final class FileKeeper {
         if (failure == null && !Files.isDirectory(memoryDirectory.getPath())) {
             LOG.warn("{} was removed; recreating it", memoryDirectory.getPath());
         }
-        Problem problem = null;
-        for (Restorer restorer : restorers) {
-            try {
-                restorer.restoreFiles();
-            } catch (IOException e) {
-                problem = problem != null
-                        ? problem
-                        : Problem.createCritical(
-                                "Files removed",
-                                "Cannot recreate a removed file of the node: " + DisplayText.describeError(e));
-            }
+        // Nothing may be written to a directory that another user has created after the removal.
+        Problem problem = runRestorer(() -> MemoryDirectoryAccess.ensureDirectory(memoryDirectory.getPath()));
+        for (Restorer restorer : problem == null ? restorers : List.<Restorer>of()) {
+            Problem result = runRestorer(restorer);
+            problem = problem != null ? problem : result;
         }
         if (problem != null && failure == null) {
             LOG.warn("{}", problem.message());
         }
         failure = problem;
+    }
+
+    private static @Nullable Problem runRestorer(Restorer restorer) {
+        try {
+            restorer.restoreFiles();
+            return null;
+        } catch (IOException e) {
+            return Problem.createCritical(
+                    "Files removed", "Cannot recreate a removed file of the node: " + DisplayText.describeError(e));
+        }
     }
 }

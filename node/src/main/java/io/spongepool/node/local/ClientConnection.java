@@ -53,7 +53,7 @@ final class ClientConnection implements ClientStream.Listener {
     private List<Runnable> coreTasks = new ArrayList<>();
 
     private @Nullable Runnable handshakeCleaner;
-    private long lastTransferNanos = System.nanoTime();
+    private final long startNanos = System.nanoTime();
     private boolean checkScheduled;
     private boolean refused;
     private boolean closed;
@@ -71,12 +71,12 @@ final class ClientConnection implements ClientStream.Listener {
         this.server = server;
         this.handshakeCleaner = handshakeCleaner;
         this.closeHandler = closeHandler;
-        MemoryBudget.Account appendAccount = server.appendBudget().openAccount();
-        MemoryBudget.Account readAccount = server.readBudget().openAccount();
+        MemoryBudget.Account appendAccount = server.appendBudget().openUserAccount(client.userId());
+        MemoryBudget.Account readAccount = server.readBudget().openUserAccount(client.userId());
         stream = new ClientStream(endpoint, this);
         receiver = new RequestReceiver(this, stream, server.allocator(), appendAccount);
         replies = new ReplyWriter(this, stream, server.allocator(), appendAccount, readAccount);
-        admission = new ReplyAdmission(this, readAccount);
+        admission = new ReplyAdmission(this, readAccount, server.adminUserIds().contains(client.userId()));
         session = new SessionHandler(client, server, this);
         segments = new SegmentTable(server.segmentDirectory());
     }
@@ -122,7 +122,6 @@ final class ClientConnection implements ClientStream.Listener {
             if (refused) {
                 close();
             } else if (receiver.receiveRequests()) {
-                lastTransferNanos = System.nanoTime();
                 finishHandshake();
             }
         });
@@ -132,7 +131,6 @@ final class ClientConnection implements ClientStream.Listener {
 
     @Override
     public void onWritable() {
-        lastTransferNanos = System.nanoTime();
         runTask(replies::resumeWriting);
     }
 
@@ -257,28 +255,28 @@ final class ClientConnection implements ClientStream.Listener {
     /** A stopped client must not keep memory that others wait for. It reattaches and repeats its requests later. */
     private void checkProgress() {
         checkScheduled = false;
-        long stalledNanos = System.nanoTime() - lastTransferNanos;
         if (closed) {
             return;
         }
-        if (receiver.getVersion() == 0 && stalledNanos > PREAMBLE_TIMEOUT_NANOS) {
+        if (receiver.getVersion() == 0 && System.nanoTime() - startNanos > PREAMBLE_TIMEOUT_NANOS) {
             close();
-        } else if (stalledNanos > STALL_TIMEOUT_NANOS && isStarvingOthers()) {
+        } else if (isStarvingOthers()) {
             LOGGER.info("Disconnecting {}, which has stalled while other clients wait for its memory", client);
             close();
-        } else if (receiver.isPaused() && !replies.isBlocked()) {
-            lastTransferNanos = System.nanoTime();
-            if (receiver.getVersion() >= ProtocolVersion.SEGMENTS_VERSION) {
-                replies.writeHeartbeat();
-            }
+        } else if (receiver.isPaused()
+                && !replies.isBlocked()
+                && receiver.getVersion() >= ProtocolVersion.SEGMENTS_VERSION) {
+            replies.writeHeartbeat();
         }
     }
 
     private boolean isStarvingOthers() {
         // The session of a process that the node cannot see would end without its connection.
         return client.processId() != 0
-                && ((replies.isBlocked() && server.readBudget().hasStarvedWaiter())
-                        || (receiver.isAwaitingBody() && server.appendBudget().hasStarvedWaiter()));
+                && ((replies.getBlockedNanos() > STALL_TIMEOUT_NANOS
+                                && server.readBudget().hasStarvedWaiter())
+                        || (receiver.getBodyWaitNanos() > STALL_TIMEOUT_NANOS
+                                && server.appendBudget().hasStarvedWaiter()));
     }
 
     private void finishHandshake() {

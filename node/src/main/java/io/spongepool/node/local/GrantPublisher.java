@@ -66,7 +66,7 @@ public final class GrantPublisher implements AutoCloseable {
     public void start() {
         publishGrant();
         var unused = timer.scheduleWithFixedDelay(
-                this::publishGrant, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                this::publishPeriodicGrant, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Removes the file, since the next node may be of a release that grants nothing. */
@@ -75,6 +75,15 @@ public final class GrantPublisher implements AutoCloseable {
         closed = true;
         timer.shutdown();
         Files.deleteIfExists(file);
+    }
+
+    /** An exception would cancel the timer silently, and leave tasks an outdated grant. */
+    private void publishPeriodicGrant() {
+        try {
+            publishGrant();
+        } catch (RuntimeException | Error e) {
+            LOGGER.warn("Cannot update {}; retrying in {} ms", file, INTERVAL_MILLIS, e);
+        }
     }
 
     private void publishGrant() {

@@ -9,8 +9,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.core.api.GrantService;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.node.os.FileModes;
+import io.spongepool.node.os.ProcessUsers;
+import io.spongepool.node.storage.Directories;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,7 +41,7 @@ public final class LocalServer implements AutoCloseable {
     private final PipeListener pipeListener;
     private final SocketListener socketListener;
 
-    private LocalServer(Path socket, int nodeUserId, ServerContext context) {
+    private LocalServer(Path socket, ServerContext context) {
         this.socket = socket;
         segmentDirectory = context.segmentDirectory();
         eventLoops = new MultiThreadIoEventLoopGroup(
@@ -49,7 +50,7 @@ public final class LocalServer implements AutoCloseable {
                 EpollIoHandler.newFactory());
         listenerLoop = eventLoops.next();
         ConnectionAcceptor acceptor = new ConnectionAcceptor(eventLoops, context);
-        pipeListener = new PipeListener(socket, nodeUserId, listenerLoop, acceptor);
+        pipeListener = new PipeListener(socket, listenerLoop, acceptor);
         socketListener = new SocketListener(socket, listenerLoop, acceptor);
     }
 
@@ -67,9 +68,8 @@ public final class LocalServer implements AutoCloseable {
         long streamBytes = settings.bufferBytes() / STREAM_SHARE_DIVISOR;
         SegmentDirectory segmentDirectory = new SegmentDirectory(
                 settings.memoryDirectory(), settings.bufferBytes() - 2 * streamBytes, settings.stagingBytes());
-        int nodeUserId = (Integer) Files.getAttribute(segmentDirectory.getPath(), "unix:uid");
         Set<Integer> adminUserIds = new HashSet<>(settings.adminUserIds());
-        adminUserIds.addAll(List.of(0, nodeUserId));
+        adminUserIds.addAll(List.of(0, ProcessUsers.OWN_USER_ID));
         ServerContext context = new ServerContext(
                 spillService,
                 grantService,
@@ -87,7 +87,7 @@ public final class LocalServer implements AutoCloseable {
                 handler.onSessionEnd();
             }
         }));
-        LocalServer server = new LocalServer(socket, nodeUserId, context);
+        LocalServer server = new LocalServer(socket, context);
         server.startListening();
         return server;
     }
@@ -114,6 +114,7 @@ public final class LocalServer implements AutoCloseable {
         // A cleaner of temporary files may remove them under the running node, and a script may change their modes.
         var unused = listenerLoop.scheduleWithFixedDelay(
                 () -> {
+                    segmentDirectory.freeRetiredSegments();
                     try {
                         ensureListening();
                     } catch (IOException e) {
@@ -127,6 +128,7 @@ public final class LocalServer implements AutoCloseable {
 
     private void ensureListening() throws IOException {
         FileModes.createPublicDirectories(socket.resolveSibling(""));
+        Directories.checkCreators(socket.resolveSibling(""));
         pipeListener.ensureListening();
         socketListener.ensureListening();
         segmentDirectory.restoreModes();

@@ -1,26 +1,34 @@
 package io.spongepool.node.local;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bytes that all connections share. An account may grow while it holds less than is free, so busy connections converge
- * on equal shares and leave one share for the next. The last grant may exceed the limit. Thread-safe.
+ * on equal shares and leave one share for the next. The last grant may exceed the limit. A user who holds nothing
+ * always gets a grant, so that no number of another user's connections can block that user. Thread-safe.
  */
 final class MemoryBudget {
     private record Waiter(long bytes, Runnable onGranted) {}
 
     private final long limitBytes;
     private final Map<Account, Waiter> waiters = new LinkedHashMap<>();
+    private final Map<Integer, Long> heldBytesByUser = new HashMap<>();
     private long usedBytes;
 
     MemoryBudget(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
+    /** Opens an account that gets no grant beyond the limit. */
     Account openAccount() {
-        return new Account();
+        return new Account(null);
+    }
+
+    Account openUserAccount(int userId) {
+        return new Account(userId);
     }
 
     /** Returns whether an account waits that has no bytes of its own to release. */
@@ -30,11 +38,22 @@ final class MemoryBudget {
 
     /** One connection's part of the budget. */
     final class Account {
+        private final @Nullable Integer userId;
         private long heldBytes;
+
+        private Account(@Nullable Integer userId) {
+            this.userId = userId;
+        }
 
         boolean hasRoom() {
             synchronized (MemoryBudget.this) {
-                return heldBytes < limitBytes - usedBytes;
+                return heldBytes < limitBytes - usedBytes || isUserWithoutBytes();
+            }
+        }
+
+        boolean isEmpty() {
+            synchronized (MemoryBudget.this) {
+                return heldBytes == 0;
             }
         }
 
@@ -43,6 +62,9 @@ final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 heldBytes += bytes;
                 usedBytes += bytes;
+                if (userId != null && heldBytesByUser.merge(userId, bytes, Long::sum) == 0) {
+                    heldBytesByUser.remove(userId);
+                }
             }
         }
 
@@ -69,7 +91,7 @@ final class MemoryBudget {
                 }
                 chargeBytes(-bytes);
                 var entries = waiters.entrySet().iterator();
-                while (usedBytes < limitBytes && entries.hasNext()) {
+                while ((usedBytes < limitBytes || isUserWithoutBytes()) && entries.hasNext()) {
                     Map.Entry<Account, Waiter> entry = entries.next();
                     if (entry.getKey().acquireBytes(entry.getValue().bytes(), null)) {
                         entries.remove();
@@ -83,6 +105,10 @@ final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 waiters.remove(this);
             }
+        }
+
+        private boolean isUserWithoutBytes() {
+            return userId != null && !heldBytesByUser.containsKey(userId);
         }
     }
 }

@@ -7,9 +7,11 @@ import io.netty.channel.unix.FileDescriptor;
 import io.spongepool.node.os.FileLockOwner;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.NamedPipes;
+import io.spongepool.node.os.ProcessUsers;
 import io.spongepool.protocol.PipeLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -38,15 +40,13 @@ final class PipeListener implements AutoCloseable {
     private static final int LARGE_PIPE_BYTES = 256 << 10;
 
     private final Path directory;
-    private final int nodeUserId;
     private final IoEventLoop loop;
     private final ConnectionAcceptor acceptor;
     private final ByteBuffer discardedBytes = ByteBuffer.allocateDirect(4096);
     private @Nullable WatchedDescriptor listenPipe;
 
-    PipeListener(Path socket, int nodeUserId, IoEventLoop loop, ConnectionAcceptor acceptor) {
+    PipeListener(Path socket, IoEventLoop loop, ConnectionAcceptor acceptor) {
         this.directory = PipeLayout.getDirectory(socket);
-        this.nodeUserId = nodeUserId;
         this.loop = loop;
         this.acceptor = acceptor;
     }
@@ -126,11 +126,17 @@ final class PipeListener implements AutoCloseable {
     }
 
     private @Nullable FileLockOwner findClaimOwner(Path claim) throws IOException {
-        return claim.getFileName().toString().startsWith(PipeLayout.SELF_TEST_PREFIX)
-                        && Files.getAttribute(claim, "unix:uid", LinkOption.NOFOLLOW_LINKS)
-                                .equals(nodeUserId)
-                ? new FileLockOwner(nodeUserId, (int) ProcessHandle.current().pid())
-                : FileLockOwner.find(claim, PipeLayout.LOCK_OFFSET);
+        if (OwnClaims.containsClaim(claim.getFileName().toString())) {
+            return new FileLockOwner(
+                    ProcessUsers.OWN_USER_ID, (int) ProcessHandle.current().pid());
+        }
+        try {
+            return FileLockOwner.find(claim, PipeLayout.LOCK_OFFSET);
+        } catch (AccessDeniedException e) {
+            // The client finds no pipes, and connects to the socket.
+            deleteEntry(claim);
+            throw e;
+        }
     }
 
     private void acceptClaim(Path claim, String name, FileLockOwner owner) throws IOException {

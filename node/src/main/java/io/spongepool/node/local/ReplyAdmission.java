@@ -17,15 +17,17 @@ final class ReplyAdmission {
 
     private final ClientConnection connection;
     private final MemoryBudget.Account account;
+    private final boolean administrator;
 
     /** The first entry waits for the budget. */
     private final Queue<Entry> entries = new ArrayDeque<>();
 
     private boolean closed;
 
-    ReplyAdmission(ClientConnection connection, MemoryBudget.Account account) {
+    ReplyAdmission(ClientConnection connection, MemoryBudget.Account account, boolean administrator) {
         this.connection = connection;
         this.account = account;
+        this.administrator = administrator;
     }
 
     /** Returns the bytes that {@code request} is charged until the stream has accepted its reply. */
@@ -39,6 +41,13 @@ final class ReplyAdmission {
     void submitRequest(FrameHeader request, Runnable start) {
         int bytes = getChargeBytes(request);
         if (bytes == 0) {
+            start.run();
+        } else if (administrator
+                && request.type() == MessageType.GET_STATUS
+                && entries.isEmpty()
+                && account.isEmpty()) {
+            // Tasks must not delay a reclaim, even those that run as the administrator's user.
+            account.chargeBytes(bytes);
             start.run();
         } else {
             entries.add(new Entry(bytes, start));

@@ -49,6 +49,10 @@ final class ReplyWriter {
     private int pendingReadBytes;
     private int unflushedFileBytes;
     private boolean blocked;
+
+    /** When the stream first refused a part of the first batch. */
+    private long blockStartNanos;
+
     private boolean closed;
 
     ReplyWriter(
@@ -149,6 +153,11 @@ final class ReplyWriter {
         return blocked;
     }
 
+    /** Returns how long the oldest reply has waited for the client, or 0. Taking a part of it is no progress. */
+    long getBlockedNanos() {
+        return blocked ? System.nanoTime() - blockStartNanos : 0;
+    }
+
     /** Writes what the stream accepts, unless it is known to be full. */
     void flushReplies() throws IOException {
         if (!blocked) {
@@ -158,6 +167,7 @@ final class ReplyWriter {
 
     void resumeWriting() throws IOException {
         unflushedFileBytes = 0;
+        boolean sameBatch = blocked;
         blocked = false;
         while (!batches.isEmpty() && !blocked) {
             Batch batch = batches.getFirst();
@@ -170,6 +180,9 @@ final class ReplyWriter {
             blocked = batch.bytes().isReadable();
             if (!blocked) {
                 releaseBatch(batches.removeFirst());
+                sameBatch = false;
+            } else if (!sameBatch) {
+                blockStartNanos = System.nanoTime();
             }
         }
         stream.setWriting(blocked);

@@ -30,6 +30,7 @@ final class RequestReceiver implements RequestDecoder.Listener {
     /** The charge for the incomplete request. That of a complete one is released with its reply. */
     private int chargedBytes;
 
+    private long chargeNanos;
     private boolean paused;
     private boolean closed;
 
@@ -60,6 +61,11 @@ final class RequestReceiver implements RequestDecoder.Listener {
     /** Returns whether memory is held for bytes that the client has not sent yet. */
     boolean isAwaitingBody() {
         return chargedBytes > 0;
+    }
+
+    /** Returns how long the node has held memory for the incomplete body, or 0. A part of it is no progress. */
+    long getBodyWaitNanos() {
+        return isAwaitingBody() ? System.nanoTime() - chargeNanos : 0;
     }
 
     /** Decodes what has arrived, and returns whether that was anything. */
@@ -100,6 +106,7 @@ final class RequestReceiver implements RequestDecoder.Listener {
             return false;
         }
         chargedBytes = bytes;
+        chargeNanos = System.nanoTime();
         return true;
     }
 
@@ -127,6 +134,7 @@ final class RequestReceiver implements RequestDecoder.Listener {
         } else {
             paused = false;
             chargedBytes = grantedBytes;
+            chargeNanos = System.nanoTime();
             decoder.startBody();
             stream.setReading(true);
         }

@@ -3,14 +3,16 @@ package io.spongepool.node.local;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.node.os.FileModes;
+import io.spongepool.node.storage.memory.MemoryDirectoryAccess;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** Creates all connections' shared memory in the node's tmpfs, within one budget. Thread-safe. */
 final class SegmentDirectory {
@@ -19,6 +21,9 @@ final class SegmentDirectory {
 
     private static final long LOG_RESERVE_BYTES = 64 << 20;
 
+    private static final Pattern FILE_NAME = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+    private final RetiredSegments retiredSegments = new RetiredSegments();
     private final Path directory;
     private final FileStore fileStore;
     private final MemoryBudget budget;
@@ -30,7 +35,9 @@ final class SegmentDirectory {
         createDirectory();
         try (DirectoryStream<Path> staleFiles = Files.newDirectoryStream(directory)) {
             for (Path file : staleFiles) {
-                Files.delete(file);
+                if (FILE_NAME.matcher(file.getFileName().toString()).matches()) {
+                    Files.delete(file);
+                }
             }
         }
         fileStore = Files.getFileStore(directory);
@@ -50,35 +57,44 @@ final class SegmentDirectory {
     }
 
     SharedSegment createSegment(MemoryBudget.Account account, SharedSegment.Kind kind) throws IOException {
+        freeRetiredSegments();
         if (!account.acquireBytes(ProtocolLimits.SEGMENT_BYTES, null)) {
             throw new IOException("the connection has its share of client-buffer.size");
         }
         Runnable release = () -> account.releaseBytes(ProtocolLimits.SEGMENT_BYTES);
         try {
-            if (!Files.isDirectory(directory)) {
+            if (!FileModes.isOwnDirectory(directory)) {
                 createDirectory();
             }
             if (fileStore.getUsableSpace() < minFreeBytes) {
                 throw new IOException("the file system of " + directory + " is nearly full");
             }
-            return new SharedSegment(directory.resolve(UUID.randomUUID().toString()), kind, release);
+            return new SharedSegment(directory.resolve(UUID.randomUUID().toString()), kind, retiredSegments, release);
         } catch (IOException e) {
             release.run();
             throw e;
         }
     }
 
+    void freeRetiredSegments() {
+        retiredSegments.freeClosedSegments();
+    }
+
     /** Other users can traverse the directory but not list it. The memory directory is its owner's to create again. */
     private synchronized void createDirectory() throws IOException {
-        if (!Files.isDirectory(directory)) {
+        MemoryDirectoryAccess.checkOwner(requireNonNull(directory.getParent()));
+        if (!Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {
             Files.createDirectory(directory);
         }
         restoreModes();
     }
 
     void restoreModes() throws IOException {
-        for (Path path : List.of(directory, requireNonNull(directory.getParent()))) {
-            FileModes.setMode(path, FileModes.TRAVERSABLE_DIRECTORY);
+        MemoryDirectoryAccess.restoreMode(requireNonNull(directory.getParent()));
+        if (!FileModes.isOwnDirectory(directory)) {
+            throw new IOException(
+                    "memory.directory: " + directory + " is a link or belongs to another user; remove it");
         }
+        FileModes.setMode(directory, FileModes.TRAVERSABLE_DIRECTORY);
     }
 }

@@ -55,7 +55,7 @@ final class SegmentTable {
     void releaseSegment(FrameHeader request) {
         SharedSegment segment = segments.remove(request.getSegmentIndex());
         if (segment != null) {
-            segment.close();
+            segment.releaseContents();
         }
     }
 

@@ -7,6 +7,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.CopyablePayload;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.os.OpenFiles;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
@@ -51,6 +52,7 @@ final class SharedSegment implements AutoCloseable {
     private final NativeFile file;
     private final @Nullable MemoryMapping mapping;
     private final Kind kind;
+    private final RetiredSegments retiredSegments;
     private final Runnable freeHandler;
 
     /** The connection and each payload keep the descriptor open. */
@@ -58,12 +60,14 @@ final class SharedSegment implements AutoCloseable {
 
     private boolean linked = true;
     private boolean closed;
+    private volatile boolean releasedByClient;
 
-    /** {@code freeHandler} runs when the node no longer refers to the memory, unless this constructor throws. */
-    SharedSegment(Path path, Kind kind, Runnable freeHandler) throws IOException {
+    /** {@code freeHandler} runs when the memory is free, unless this constructor throws. */
+    SharedSegment(Path path, Kind kind, RetiredSegments retiredSegments, Runnable freeHandler) throws IOException {
         this.path = path;
         this.kind = kind;
         boolean forAppends = kind == Kind.APPEND;
+        this.retiredSegments = retiredSegments;
         this.freeHandler = freeHandler;
         file = NativeFile.create(path);
         try {
@@ -119,6 +123,12 @@ final class SharedSegment implements AutoCloseable {
         }
     }
 
+    /** Closes a segment whose contents the client no longer needs. */
+    void releaseContents() {
+        releasedByClient = true;
+        close();
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -129,22 +139,29 @@ final class SharedSegment implements AutoCloseable {
         releaseReference();
     }
 
-    private void releaseReference() {
-        if (referenceCount.decrementAndGet() == 0) {
+    /** Frees a segment that has no references, and returns true, unless the client may still need its contents. */
+    boolean tryFree() {
+        try {
             if (kind == Kind.UNMAPPED_READ) {
-                truncateFile();
+                file.setLength(0);
+            } else if (releasedByClient || !OpenFiles.isOpenElsewhere(file)) {
+                // A leaked or inherited descriptor would keep the pages. A truncation would cause SIGBUS in a mapping.
+                file.punchHole(0, ProtocolLimits.SEGMENT_BYTES);
+            } else {
+                return false;
             }
-            file.close();
-            freeHandler.run();
+        } catch (IOException e) {
+            // The message has the secret name. The kernel frees the pages when the client closes the file.
+            LOGGER.debug("Cannot free a shared memory file: {}", e.getClass().getSimpleName());
         }
+        file.close();
+        freeHandler.run();
+        return true;
     }
 
-    /** A child process of the client may have inherited its descriptor, which would keep the pages allocated. */
-    private void truncateFile() {
-        try {
-            file.setLength(0);
-        } catch (IOException e) {
-            LOGGER.warn("Cannot truncate a shared memory file: {}", e.getClass().getSimpleName());
+    private void releaseReference() {
+        if (referenceCount.decrementAndGet() == 0) {
+            retiredSegments.addSegment(this);
         }
     }
 

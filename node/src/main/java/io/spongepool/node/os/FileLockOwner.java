@@ -6,6 +6,7 @@ import com.sun.jna.Memory;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A user and a process, as the kernel reports them for a locked file. A write lock needs a descriptor that is open for
- * writing, so on a file that only its owner may write, the lock proves that the process acts as that user.
+ * writing, but a process can inherit one from another user. So the process must also run as the file's owner.
  *
  * @param processId 0 if the process is in a PID namespace that this one cannot see
  */
@@ -23,6 +24,7 @@ public record FileLockOwner(int userId, int processId) {
     private static final int S_IFMT = 0xf000;
     private static final int S_IFREG = 0x8000;
     private static final int GROUP_OTHER_WRITE = 0x12;
+    private static final int OWNER_WRITE = 0x80;
     private static final int F_GETLK = 5;
     static final short F_WRLCK = 1;
 
@@ -34,7 +36,11 @@ public record FileLockOwner(int userId, int processId) {
     private static final int LENGTH_OFFSET = 16;
     private static final int PID_OFFSET = 24;
 
-    /** Returns the owner of a write lock on exactly the byte at {@code offset}, or null if nothing proves one. */
+    /**
+     * Returns the owner of a write lock on exactly the byte at {@code offset}, or null if nothing proves one.
+     *
+     * @throws AccessDeniedException if the locking process is not known to run as the file's owner
+     */
     public static @Nullable FileLockOwner find(Path file, long offset) throws IOException {
         int descriptor = (int) Libc.invokeChecked(
                 "open", file, () -> Libc.open(file.toString(), O_NOFOLLOW | O_NOCTTY_NONBLOCK_CLOEXEC, 0));
@@ -54,11 +60,31 @@ public record FileLockOwner(int userId, int processId) {
                     && lock.getLong(LENGTH_OFFSET) == 1
                     // An open file description lock reports -1, and would evade the limits on a process.
                     && lock.getInt(PID_OFFSET) >= 0;
-            return proven
-                    ? new FileLockOwner((Integer) requireNonNull(attributes.get("uid")), lock.getInt(PID_OFFSET))
-                    : null;
+            if (!proven) {
+                return null;
+            }
+            FileLockOwner owner =
+                    new FileLockOwner((Integer) requireNonNull(attributes.get("uid")), lock.getInt(PID_OFFSET));
+            if (!owner.isUserOfProcess((mode & OWNER_WRITE) == 0)) {
+                throw new AccessDeniedException(
+                        null,
+                        null,
+                        "Process " + owner.processId + " has locked a file of user "
+                                + Integer.toUnsignedString(owner.userId) + ", but is not known to run as that user");
+            }
+            return owner;
         } finally {
             Libc.close(descriptor);
         }
+    }
+
+    /**
+     * Only its owner can make a file read-only after it was opened for writing. That is the remaining evidence for a
+     * hidden process, and for one with several user ids.
+     */
+    private boolean isUserOfProcess(boolean fileReadOnly) {
+        return ProcessUsers.find(processId)
+                .map(users -> fileReadOnly ? users.fileSystemId() == userId : users.hasOnlyUser(userId))
+                .orElse(fileReadOnly);
     }
 }

@@ -32,9 +32,17 @@ public final class FileModes {
 
     /** Returns whether {@code path} is a directory of this process's user, and not a link to one. */
     public static boolean isOwnDirectory(Path path) throws IOException {
-        return Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
-                && Files.getAttribute(path, "unix:uid", LinkOption.NOFOLLOW_LINKS)
-                        .equals(Libc.geteuid());
+        return Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && getOwnerId(path) == ProcessUsers.OWN_USER_ID;
+    }
+
+    /** Returns whether {@code path} is a regular file of this process's user, and not a link to one. */
+    public static boolean isOwnFile(Path path) throws IOException {
+        return Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS) && getOwnerId(path) == ProcessUsers.OWN_USER_ID;
+    }
+
+    /** Does not follow a link. */
+    public static int getOwnerId(Path path) throws IOException {
+        return (Integer) Files.getAttribute(path, "unix:uid", LinkOption.NOFOLLOW_LINKS);
     }
 
     public static int getMode(Path path) throws IOException {

@@ -3,6 +3,7 @@ package io.spongepool.node.selftest;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.spongepool.node.local.OwnClaims;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.PipeLayout;
@@ -53,11 +54,13 @@ final class LocalSpill {
         String name = PipeLayout.SELF_TEST_PREFIX + UUID.randomUUID();
         Path claim = Files.createFile(directory.resolve(name + PipeLayout.CLAIM_SUFFIX));
         try (FileChannel listenPipe = openPipe(directory.resolve(PipeLayout.LISTEN_PIPE))) {
+            OwnClaims.addClaim(name + PipeLayout.CLAIM_SUFFIX);
             while (Files.exists(claim)) {
                 listenPipe.write(ByteBuffer.allocate(1));
                 Thread.sleep(POLL_MILLIS);
             }
         } finally {
+            OwnClaims.removeClaim(name + PipeLayout.CLAIM_SUFFIX);
             Files.deleteIfExists(claim);
         }
         try (FileChannel replies = openPipe(directory.resolve(name + PipeLayout.REPLY_SUFFIX));

@@ -2,10 +2,13 @@ package io.spongepool.node.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.node.os.FileModes;
+import io.spongepool.node.os.ProcessUsers;
 import io.spongepool.node.os.SymbolicLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,10 +19,16 @@ import java.util.stream.Stream;
 
 /** Operations on the directories that hold a node's data. */
 public final class Directories {
+    private static final int OTHER_WRITE = 02;
+
     private Directories() {}
 
-    /** Creates {@code directory} for this user only, unless it exists. All may traverse the parents that it creates. */
+    /**
+     * Creates {@code directory} for this user only, unless it exists. All may traverse the parents that it creates.
+     * Throws if {@link #checkCreators} does.
+     */
     public static void createPrivateDirectory(Path directory) throws IOException {
+        checkCreators(directory);
         if (!Files.isDirectory(directory)) {
             Path parent = requireNonNull(directory.toAbsolutePath().getParent());
             if (!Files.isDirectory(parent)) {
@@ -29,6 +38,29 @@ public final class Directories {
             // Unlike createDirectory, this tolerates another thread that creates it too.
             Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            checkCreators(directory);
+        }
+    }
+
+    /**
+     * Throws if a part of {@code path} is in a directory that all may write, such as /dev/shm, and belongs to a user
+     * other than this process's and root. That user can replace everything below it.
+     */
+    public static void checkCreators(Path path) throws IOException {
+        for (Path variant : List.of(path.toAbsolutePath(), resolveRealPath(path.toAbsolutePath()))) {
+            for (Path entry = variant; entry.getParent() != null; entry = entry.getParent()) {
+                if (Files.exists(entry, LinkOption.NOFOLLOW_LINKS)) {
+                    checkCreator(entry, entry.getParent());
+                }
+            }
+        }
+    }
+
+    private static void checkCreator(Path entry, Path parent) throws IOException {
+        int ownerId = FileModes.getOwnerId(entry);
+        if (ownerId != 0 && ownerId != ProcessUsers.OWN_USER_ID && (FileModes.getMode(parent) & OTHER_WRITE) != 0) {
+            throw new IOException(entry + " belongs to user " + Integer.toUnsignedString(ownerId)
+                    + ", and any user may create files in " + parent + "; remove it, or choose another directory");
         }
     }
 

@@ -11,6 +11,20 @@ class MemoryBudgetTest {
     private final MemoryBudget budget = new MemoryBudget(64);
 
     @Test
+    void grantsOneRequestOfUserWhoHoldsNothing() {
+        budget.openUserAccount(1).chargeBytes(70);
+        MemoryBudget.Account first = budget.openUserAccount(2);
+        List<String> grants = new ArrayList<>();
+        assertThat(budget.openUserAccount(1).acquireBytes(10, () -> grants.add("user 1")))
+                .isFalse();
+        assertThat(first.acquireBytes(10, null)).isTrue();
+        assertThat(budget.openUserAccount(2).acquireBytes(10, () -> grants.add("user 2")))
+                .isFalse();
+        first.releaseBytes(10);
+        assertThat(grants).containsExactly("user 2");
+    }
+
+    @Test
     void leavesOneShareForNextAccount() {
         List<Integer> heldBytes = new ArrayList<>();
         for (int index = 0; index < 8; index++) {

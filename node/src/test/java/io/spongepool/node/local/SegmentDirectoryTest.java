@@ -2,10 +2,15 @@ package io.spongepool.node.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.Unpooled;
 import io.spongepool.core.api.Payload;
 import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.os.MemoryMapping;
+import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.os.ProcessUsers;
 import io.spongepool.node.os.TestMount;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,9 +20,58 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SegmentDirectoryTest {
     private static final int MIB = 1 << 20;
+
+    @ParameterizedTest
+    @EnumSource(names = {"APPEND", "MAPPED_READ"})
+    void freesReleasedSegmentWhileClientHasDescriptor(SharedSegment.Kind kind, @TempDir Path mountPoint)
+            throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(mountPoint, 8 * MIB)) {
+            SegmentDirectory directory = new SegmentDirectory(mount.getPath(), MIB, MIB);
+            SharedSegment segment = directory.createSegment(directory.openAccount(), kind);
+            try (FileChannel unused = FileChannel.open(segment.getPath())) {
+                segment.releaseContents();
+                assertThat(mount.getUsedBytes()).isZero();
+            }
+        }
+    }
+
+    @Test
+    void keepsSegmentOfEndedConnectionInBudgetUntilClientUnmapsIt(@TempDir Path mountPoint) throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(mountPoint, 8 * MIB)) {
+            SegmentDirectory directory = new SegmentDirectory(mount.getPath(), MIB, MIB);
+            MemoryBudget.Account account = directory.openAccount();
+            SharedSegment segment = directory.createSegment(account, SharedSegment.Kind.MAPPED_READ);
+            segment.copyParts(List.of(new BufferPayload(Unpooled.wrappedBuffer(new byte[] {7}))), 0);
+            MemoryMapping clientMapping;
+            try (NativeFile file = NativeFile.open(segment.getPath())) {
+                clientMapping = MemoryMapping.mapFile(file, MIB);
+            }
+            try (clientMapping) {
+                segment.close();
+                assertThatThrownBy(() -> directory.createSegment(directory.openAccount(), SharedSegment.Kind.APPEND))
+                        .hasMessageContaining("client-buffer.size");
+                assertThat(clientMapping.slice(0, 1).get()).isEqualTo((byte) 7);
+            }
+            await().until(() -> {
+                directory.freeRetiredSegments();
+                return account.isEmpty();
+            });
+            assertThat(mount.getUsedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void refusesDirectoryOfOtherUser(@TempDir Path memoryDirectory) throws IOException {
+        assumeTrue(ProcessUsers.OWN_USER_ID == 0, "Changing the owner requires root");
+        Files.setAttribute(Files.createDirectory(memoryDirectory.resolve("transfer")), "unix:uid", 61_001);
+        assertThatThrownBy(() -> new SegmentDirectory(memoryDirectory, MIB, MIB))
+                .hasMessageContaining("belongs to another user");
+    }
 
     @Test
     void leavesMostOfTmpfsToStagingAndMetadataLog(@TempDir Path mountPoint) throws IOException {

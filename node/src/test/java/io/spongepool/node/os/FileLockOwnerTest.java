@@ -2,16 +2,19 @@ package io.spongepool.node.os;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileLockOwnerTest {
     private static final long OFFSET = 1234;
@@ -35,17 +38,7 @@ class FileLockOwnerTest {
             throws Exception {
         Path file = Files.createFile(directory.resolve("claim"));
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(permissions));
-        // The kernel does not report a process's own locks to it.
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        LockingProcess.class.getName(),
-                        file.toString(),
-                        Long.toString(offset),
-                        Long.toString(length),
-                        Boolean.toString(shared))
-                .start();
+        Process process = startLockingProcess(file, offset, length, shared);
         try {
             assertThat(process.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("locked");
             FileLockOwner owner =
@@ -56,6 +49,37 @@ class FileLockOwnerTest {
         } finally {
             process.destroyForcibly().waitFor();
         }
+    }
+
+    /** A process with an inherited descriptor has the same lock on a file of another user. */
+    @ParameterizedTest
+    @ValueSource(strings = {"rw-r--r--", "r--r--r--"})
+    void rejectsLockOnFileOfOtherUser(String permissions, @TempDir Path directory) throws Exception {
+        assumeTrue(ProcessUsers.OWN_USER_ID == 0, "Changing the owner requires root");
+        Path file = Files.createFile(directory.resolve("claim"));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(permissions));
+        Files.setAttribute(file, "unix:uid", 61_001);
+        Process process = startLockingProcess(file, OFFSET, 1, false);
+        try {
+            assertThat(process.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("locked");
+            assertThatThrownBy(() -> FileLockOwner.find(file, OFFSET)).isInstanceOf(AccessDeniedException.class);
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    /** The kernel does not report a process's own locks to it. */
+    private static Process startLockingProcess(Path file, long offset, long length, boolean shared) throws IOException {
+        return new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        LockingProcess.class.getName(),
+                        file.toString(),
+                        Long.toString(offset),
+                        Long.toString(length),
+                        Boolean.toString(shared))
+                .start();
     }
 
     static final class LockingProcess {

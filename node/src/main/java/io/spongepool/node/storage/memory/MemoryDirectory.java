@@ -1,5 +1,6 @@
 package io.spongepool.node.storage.memory;
 
+import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.storage.Directories;
 import java.io.IOException;
@@ -12,10 +13,12 @@ import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,9 @@ public final class MemoryDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryDirectory.class);
     private static final String OVERFLOW_PREFIX = "overflow-";
     private static final String TEMPORARY_SUFFIX = ".moving";
+    private static final Pattern OVERFLOW_NAME = Pattern.compile(OVERFLOW_PREFIX + "[0-9a-f]{1,8}-[1-9][0-9]*");
+    private static final Pattern TEMPORARY_NAME =
+            Pattern.compile("(segment-[0-9]+|metadata-[01](\\.new)?)" + Pattern.quote(TEMPORARY_SUFFIX));
 
     /** Fills a new file. */
     interface ContentWriter {
@@ -46,13 +52,13 @@ public final class MemoryDirectory {
 
     /** {@code diskDirectories} lists the working disk directories, and must not block. */
     public MemoryDirectory(Path path, Supplier<List<Path>> diskDirectories) throws IOException {
-        Directories.createPrivateDirectory(path);
+        MemoryDirectoryAccess.ensureDirectory(path);
         this.path = path;
         this.diskDirectories = diskDirectories;
         reserve = new TmpfsReserve(path);
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
             for (Path entry : entries) {
-                if (entry.toString().endsWith(TEMPORARY_SUFFIX)) {
+                if (TEMPORARY_NAME.matcher(entry.getFileName().toString()).matches()) {
                     Files.delete(entry);
                 } else if (Files.isSymbolicLink(entry)) {
                     inheritedNames.add(Files.readSymbolicLink(entry).getFileName());
@@ -68,10 +74,28 @@ public final class MemoryDirectory {
     /** Maps the first {@code mappedBytes} of an existing file, which may be shorter. */
     public MappedFile openFile(Path file, int mappedBytes, boolean sparse) throws IOException {
         boolean onDisk = Files.isSymbolicLink(file);
-        Path target = onDisk ? Files.readSymbolicLink(file) : file;
+        Path target = resolveFile(file);
         Object fileKey = Directories.readFileKey(target);
         return registerFile(
                 file, new BackingFile(NativeFile.open(target), target, fileKey, onDisk), mappedBytes, sparse);
+    }
+
+    /** Returns the path that has the content of {@code file}. Throws unless the node can have created that file. */
+    public static Path resolveFile(Path file) throws IOException {
+        boolean onDisk = Files.isSymbolicLink(file);
+        Path target = onDisk ? Files.readSymbolicLink(file) : file;
+        if (!(onDisk ? isOverflowFile(target) : FileModes.isOwnFile(target))) {
+            throw new IOException("memory.directory: " + file
+                    + " is neither a file of the node's user nor a link to an overflow file");
+        }
+        return target;
+    }
+
+    /** Returns the overflow file to which {@code file} links. It may be missing. */
+    public static Optional<Path> findOverflowTarget(Path file) throws IOException {
+        return Files.isSymbolicLink(file)
+                ? Optional.of(Files.readSymbolicLink(file)).filter(MemoryDirectory::hasOverflowName)
+                : Optional.empty();
     }
 
     /** Replaces {@code file} with an empty one, and maps it. */
@@ -88,8 +112,10 @@ public final class MemoryDirectory {
 
     /** Deletes a closed file, from the disk too if it is there. */
     public void deleteFile(Path file) throws IOException {
-        if (Files.isSymbolicLink(file)) {
-            Files.deleteIfExists(Files.readSymbolicLink(file));
+        MemoryDirectoryAccess.ensureDirectory(path);
+        Optional<Path> target = findOverflowTarget(file);
+        if (target.isPresent() && isOverflowFile(target.get())) {
+            Files.deleteIfExists(target.get());
         }
         Files.deleteIfExists(file);
     }
@@ -113,7 +139,9 @@ public final class MemoryDirectory {
             try (DirectoryStream<Path> entries = Files.newDirectoryStream(diskDirectory, OVERFLOW_PREFIX + "*")) {
                 for (Path entry : entries) {
                     Path name = entry.getFileName();
-                    if (!name.toString().startsWith(ownOverflowPrefix) && !inheritedNames.contains(name)) {
+                    if (!name.toString().startsWith(ownOverflowPrefix)
+                            && !inheritedNames.contains(name)
+                            && isOverflowFile(entry)) {
                         Files.deleteIfExists(entry);
                     }
                 }
@@ -185,8 +213,16 @@ public final class MemoryDirectory {
                 StandardCopyOption.ATOMIC_MOVE);
     }
 
+    private static boolean hasOverflowName(Path file) {
+        return OVERFLOW_NAME.matcher(String.valueOf(file.getFileName())).matches();
+    }
+
+    private static boolean isOverflowFile(Path file) throws IOException {
+        return hasOverflowName(file) && FileModes.isOwnFile(file);
+    }
+
     private Path prepareTemporaryPath(Path file) throws IOException {
-        Directories.createPrivateDirectory(path);
+        MemoryDirectoryAccess.ensureDirectory(path);
         Path temporaryFile = Path.of(file + TEMPORARY_SUFFIX);
         Files.deleteIfExists(temporaryFile);
         return temporaryFile;

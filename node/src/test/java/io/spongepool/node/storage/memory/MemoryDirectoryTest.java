@@ -25,6 +25,33 @@ class MemoryDirectoryTest {
     Path disk;
 
     @Test
+    void leavesFilesOfOtherProgramsAlone() throws IOException {
+        Path path = openDirectory().getPath();
+        List<Path> foreignFiles = List.of(
+                Files.createFile(disk.resolve("overflow-orders.csv")),
+                Files.createFile(disk.resolve("overflow-1-1.bak")),
+                Files.createDirectory(disk.resolve("overflow-1-2")),
+                Files.createFile(path.resolve("orders.moving")));
+        Path leftover = Files.createFile(path.resolve("segment-1.moving"));
+        openDirectory().deleteOrphans();
+        assertThat(foreignFiles).allSatisfy(file -> assertThat(file).exists());
+        assertThat(leftover).doesNotExist();
+    }
+
+    @Test
+    void followsOnlyLinksToOverflowFiles() throws IOException {
+        MemoryDirectory directory = openDirectory();
+        Path foreignFile = Files.writeString(disk.resolve("orders.csv"), "id");
+        Path link = Files.createSymbolicLink(directory.getPath().resolve("segment-1"), foreignFile);
+        assertThatIOException()
+                .isThrownBy(() -> directory.openFile(link, MIB, true))
+                .withMessageContaining("memory.directory");
+        directory.deleteFile(link);
+        assertThat(directory.getPath()).isEmptyDirectory();
+        assertThat(foreignFile).hasContent("id");
+    }
+
+    @Test
     void recreatesRemovedFileWithItsHolesAndLosesNoConcurrentWrite() throws IOException {
         MemoryDirectory directory = openDirectory();
         Path path = directory.getPath().resolve("file");
