@@ -4,9 +4,9 @@ import io.spongepool.core.NodeCore;
 import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.disk.SegmentStore;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.owner.ledger.LeaseRenewer;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.MemoryStore;
-import io.spongepool.core.port.MetadataLog;
 import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
@@ -27,7 +27,11 @@ import io.spongepool.node.local.LocalSettings;
 import io.spongepool.node.memory.OomScore;
 import io.spongepool.node.memory.PoolLimitController;
 import io.spongepool.node.metadata.CorruptLogException;
+import io.spongepool.node.metadata.LogCopier;
 import io.spongepool.node.metadata.LogQuarantine;
+import io.spongepool.node.metadata.LogRestorer;
+import io.spongepool.node.metadata.LogSummary;
+import io.spongepool.node.metadata.MappedMetadataLog;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.ProcfsProcessMonitor;
 import io.spongepool.node.peer.PeerNetwork;
@@ -35,13 +39,13 @@ import io.spongepool.node.peer.PeerSettings;
 import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.security.Credentials;
 import io.spongepool.node.selftest.SelfTest;
-import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.disk.DiskDirectories;
 import io.spongepool.node.storage.disk.WriteBackMarkers;
 import io.spongepool.node.storage.memory.LazyFreeStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
+import io.spongepool.node.storage.memory.MemoryDirectoryAccess;
 import io.spongepool.node.storage.payload.AffinityExecutor;
 import io.spongepool.node.storage.payload.NativeChunkCodec;
 import io.spongepool.node.storage.payload.ParityProcessor;
@@ -53,6 +57,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -85,17 +90,25 @@ final class Node {
         Credentials credentials = config.get(Settings.TLS_ENABLED) ? loadCredentials(config) : null;
         Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
         List<Path> diskDirectories = config.get(Settings.DISK_DIRECTORIES);
-        Directories.createPrivateDirectory(memoryDirectory);
+        MemoryDirectoryAccess.claimDirectory(memoryDirectory);
         NativeLibraries.prepareLoading(config);
         FileModes.setPrivateUmask();
-        FileModes.setMode(memoryDirectory, FileModes.TRAVERSABLE_DIRECTORY);
+        MemoryDirectoryAccess.restoreMode(memoryDirectory);
         DirectoryLock lock = registerResource(new DirectoryLock(memoryDirectory));
         lock.ensureLocked();
+        Optional<LogSummary> logSummary = prepareLog(config);
         identity = new NodeIdentity(config);
         OomScore.preferThisProcess();
 
         core = new CoreExecutor(fatalErrorHandler);
         NodeAllocator allocator = new NodeAllocator();
+        PayloadWorkers workers = new PayloadWorkers();
+        AffinityExecutor affinity = new AffinityExecutor(workers);
+        PeerNetwork network = registerResource(
+                bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
+        EarlyLeaseRenewer earlyRenewer =
+                new EarlyLeaseRenewer(logSummary, LeaseRenewer.getLeaseMillis(config), network);
+
         MountRecord mounts = new MountRecord(memoryDirectory);
         WriteBackMarkers markers = new WriteBackMarkers(memoryDirectory);
         DiskDirectories disks = new DiskDirectories(diskDirectories, mounts.guard, markers, allocator, core);
@@ -106,19 +119,15 @@ final class Node {
                 new SplittableRandom(new SecureRandom().nextLong()),
                 new OperatorLog());
         mounts.restoreFile();
-        MemoryDirectory memoryFiles = new MemoryDirectory(
-                memoryDirectory,
-                () -> diskDirectories.stream()
-                        .filter(directory -> !disk.getFailureReasons().containsKey(directory.toString()))
-                        .toList());
-        MetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
+        Supplier<List<Path>> workingDirectories = () -> diskDirectories.stream()
+                .filter(directory -> !disk.getFailureReasons().containsKey(directory.toString()))
+                .toList();
+        MemoryDirectory memoryFiles = new MemoryDirectory(memoryDirectory, workingDirectories);
+        MappedMetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
+        metadataLog.setCopier(registerResource(new LogCopier(memoryDirectory, workingDirectories, disks::isAttached)));
 
-        PayloadWorkers workers = new PayloadWorkers();
         MemoryStore localMemory = MappedMemoryStore.openLocal(memoryFiles, workers, core);
-        AffinityExecutor affinity = new AffinityExecutor(workers);
 
-        PeerNetwork network = registerResource(
-                bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
         NodeCore nodeCore = new NodeCore(
                 identity.getNodeInfo(),
                 config,
@@ -147,6 +156,9 @@ final class Node {
         GrantPublisher grantPublisher =
                 new GrantPublisher(localSettings, nodeCore.getGrantService(), disk, disks::isAttached, core);
         startCore(nodeCore, memoryDirectory);
+        earlyRenewer.close();
+        PathRecord paths = PathRecord.create(config, metadataLog.getStarted());
+        paths.writeFiles(disks::isAttached);
 
         PoolLimitController poolLimit =
                 PoolLimitController.start(ComponentSettings.createPoolSettings(config), admin, localMemory, disk, core);
@@ -180,6 +192,7 @@ final class Node {
                 new NodeAdminHandler(admin, core, status, poolLimit),
                 allocator,
                 core));
+        paths.restoreFiles();
         registerResource(grantPublisher).start();
         fileKeeper = new FileKeeper(
                 memoryFiles,
@@ -188,6 +201,7 @@ final class Node {
                         identity::restoreFile,
                         mounts::restoreFile,
                         markers::restoreFiles,
+                        paths::restoreFiles,
                         pidFile::restoreFile));
         addProblemSource(fileKeeper::listProblems);
         addProblemSource(selfTest::listProblems);
@@ -220,7 +234,19 @@ final class Node {
         LOG.info("Stopped");
     }
 
-    /** A failed replay leaves partial state, so the process exits and its next start finds no log. */
+    /** Returns the summary of the log that the core will replay. A refused restart has changed no file. */
+    private static Optional<LogSummary> prepareLog(NodeConfig config) throws IOException {
+        Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
+        Optional<LogSummary> summary = LogSummary.read(memoryDirectory);
+        new RestartChecks(config, summary).checkRestart();
+        if (summary.isPresent()) {
+            return summary;
+        }
+        LogRestorer.restoreLog(memoryDirectory, config.get(Settings.DISK_DIRECTORIES));
+        return LogSummary.read(memoryDirectory);
+    }
+
+    /** A failed replay leaves partial state, so the process exits and its next start finds an empty log. */
     private void startCore(NodeCore nodeCore, Path memoryDirectory) throws IOException {
         try {
             CompletableFuture.runAsync(nodeCore::start, core).join();

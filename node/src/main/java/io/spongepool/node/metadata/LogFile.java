@@ -110,6 +110,43 @@ final class LogFile implements AutoCloseable {
         return bytes.slice(0, length).position(HEADER_BYTES);
     }
 
+    /** Returns a view of the whole mapping, of which only the committed bytes may be read. */
+    ByteBuffer getBytes() {
+        return bytes.duplicate();
+    }
+
+    /**
+     * Adds the records that this verified copy lacks from {@code original}, which has failed its verification. Returns
+     * whether the commit word of {@code original} proves that no record is missing now.
+     */
+    boolean tryComplete(LogFile original) throws IOException {
+        if (original.capacity < HEADER_BYTES || !original.isCommitted()) {
+            return false;
+        }
+        long originalWord = original.bytes.getLong(COMMIT_OFFSET);
+        int originalLength = getCommittedLength(originalWord);
+        // Either half of the commit word suffices, since the other may be the damaged part.
+        if ((int) originalWord == (int) checksum.getValue()
+                || (originalLength == length && original.getGeneration() == getGeneration())) {
+            return true;
+        }
+        if (originalLength <= length || originalLength > original.capacity) {
+            return false;
+        }
+        ByteBuffer missingRecords = original.bytes.slice(length, originalLength - length);
+        checksum.update(missingRecords.duplicate());
+        boolean matches = (int) originalWord == (int) checksum.getValue();
+        computeChecksum(VERSION);
+        if (matches) {
+            appendRecord(missingRecords);
+        }
+        return matches;
+    }
+
+    static int getCommittedLength(long commitWord) {
+        return (int) (commitWord >>> Integer.SIZE);
+    }
+
     /** Allocates pages for the first {@code newCapacity} bytes, so that writes to them cannot raise SIGBUS. */
     void ensureCapacity(long newCapacity) throws IOException {
         if (newCapacity > MAX_BYTES) {
@@ -187,7 +224,7 @@ final class LogFile implements AutoCloseable {
         checksum.update(getRecords());
     }
 
-    private long getCommitWord() {
+    long getCommitWord() {
         return ((long) length << Integer.SIZE) | checksum.getValue();
     }
 }

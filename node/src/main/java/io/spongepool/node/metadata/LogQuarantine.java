@@ -29,13 +29,20 @@ public final class LogQuarantine {
             quarantineCorruptStandby(memoryDirectory);
             return MappedMetadataLog.open(memoryDirectory, stagingBytes);
         } catch (CorruptLogException e) {
-            quarantineLog(memoryDirectory.getPath(), e);
+            quarantineFiles(memoryDirectory.getPath(), e);
             return MappedMetadataLog.open(memoryDirectory, stagingBytes);
         }
     }
 
-    /** Discards all records. Even an intact prefix is unsafe, because it can name slots that were reused. */
+    /** Replaces a log whose replay has failed with an empty one, so that no copy of the same records is restored. */
     public static void quarantineLog(Path memoryDirectory, CorruptLogException cause) throws IOException {
+        quarantineFiles(memoryDirectory, cause);
+        MappedMetadataLog.open(new MemoryDirectory(memoryDirectory, List::of), 0)
+                .close();
+    }
+
+    /** Discards all records. Without a valid checksum, not even a prefix is known to be intact. */
+    private static void quarantineFiles(Path memoryDirectory, CorruptLogException cause) throws IOException {
         LOG.error(
                 "{}. The node discards its state: tasks that have spill files on it fail, and other nodes repair the "
                         + "chunks that it held. The log is kept as {}/metadata-*{}",
@@ -79,14 +86,15 @@ public final class LogQuarantine {
         }
     }
 
-    private static void quarantineFile(Path path) throws IOException {
+    static void quarantineFile(Path path) throws IOException {
         Path target = path.resolveSibling(path.getFileName() + SUFFIX);
         Files.deleteIfExists(target);
         if (Files.exists(path)) {
             Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
             // On a full tmpfs the new log needs this file's space.
             boolean tmpfsFull = Files.getFileStore(target).getUsableSpace() < MAX_FILE_BYTES;
-            try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) {
+            try (FileChannel channel =
+                    FileChannel.open(MemoryDirectory.resolveFile(target), StandardOpenOption.WRITE)) {
                 channel.truncate(tmpfsFull ? LogFile.HEADER_BYTES : MAX_FILE_BYTES);
             }
         }

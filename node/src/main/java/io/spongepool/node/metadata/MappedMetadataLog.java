@@ -45,6 +45,8 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private LogFile active;
     private LogFile standby;
     private @Nullable RecordEncoder encoder;
+    private @Nullable LogCopier copier;
+    private volatile LogRecord.@Nullable Started started;
     private GarbageCounter garbage = new GarbageCounter();
     private long compactionLength;
     private long growthRetryNanos = System.nanoTime();
@@ -95,8 +97,18 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         }
     }
 
-    static List<Path> listPaths(Path memoryDirectory) {
+    public static List<Path> listPaths(Path memoryDirectory) {
         return List.of(memoryDirectory.resolve("metadata-0"), memoryDirectory.resolve("metadata-1"));
+    }
+
+    /** Has {@code newCopier} copy the log from the next compaction on. */
+    public void setCopier(LogCopier newCopier) {
+        copier = newCopier;
+    }
+
+    /** Returns the owner id and the epoch of the latest snapshot. Thread-safe. */
+    public LogRecord.Started getStarted() {
+        return requireNonNull(started, "no snapshot was written");
     }
 
     /** Throws with a {@link CorruptLogException} as the cause if a record cannot be decoded or applied. */
@@ -125,6 +137,9 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         } catch (IOException e) {
             throw createOverflowException(e);
         }
+        if (copier != null) {
+            copier.onAppend(active);
+        }
     }
 
     @Override
@@ -149,6 +164,9 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         snapshot.accept(record -> {
             ByteBuffer bytes = newEncoder.encodeRecord(record);
             newGarbage.countRecord(record, bytes.remaining());
+            if (record instanceof LogRecord.Started latest) {
+                started = latest;
+            }
             try {
                 target.writeRecord(bytes);
             } catch (IOException e) {
@@ -156,6 +174,9 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
             }
         });
         target.commitGeneration(active.getGeneration() + 1);
+        if (copier != null) {
+            copier.setActiveFile(target);
+        }
         active.markSuperseded(target.getGeneration());
         standby = active;
         active = target;
@@ -168,6 +189,9 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
+            if (copier != null) {
+                copier.setActiveFile(null);
+            }
             active.close();
             standby.close();
         }

@@ -30,6 +30,13 @@ public final class DirectoryLock implements AutoCloseable {
         return Files.exists(directory.resolve(FILE_NAME));
     }
 
+    /** Returns whether a running node has locked {@code directory}. Throws unless its lock file is writable. */
+    public static boolean isLocked(Path directory) throws IOException {
+        try (NativeFile file = NativeFile.open(directory.resolve(FILE_NAME))) {
+            return !file.tryLock();
+        }
+    }
+
     /**
      * Creates and locks the directory, unless {@link #isIntact} is true.
      *

@@ -153,6 +153,9 @@ class StorageFaultTest extends FaultTestBase {
             bytes[30] ^= 1;
             Files.write(file, bytes);
         }
+        // The node would restore the log from its copy.
+        Commands.runCommand(
+                "find", cluster.getNode(nodeIndex).getDiskDirectory(), "-name", "metadata-copy-*", "-delete");
         cluster.startNode(nodeIndex);
         waitForLogMessage(nodeIndex, "The node discards its state");
         if (errorsExpected) {

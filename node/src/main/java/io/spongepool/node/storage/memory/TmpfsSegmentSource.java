@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -20,6 +21,19 @@ public final class TmpfsSegmentSource implements SegmentSource {
 
     TmpfsSegmentSource(MemoryDirectory directory) {
         this.directory = directory;
+    }
+
+    /** Discards the staging of the previous process. Call it before the memory store is opened. */
+    public static void deleteSegments(MemoryDirectory directory) throws IOException {
+        for (Path path : listPaths(directory.getPath())) {
+            directory.deleteFile(path);
+        }
+    }
+
+    public static List<Path> listPaths(Path memoryDirectory) throws IOException {
+        return Directories.listFileNumbers(memoryDirectory, FILE_PREFIX).stream()
+                .map(index -> memoryDirectory.resolve(FILE_PREFIX + index))
+                .toList();
     }
 
     @Override

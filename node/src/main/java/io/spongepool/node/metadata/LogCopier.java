@@ -1,0 +1,197 @@
+package io.spongepool.node.metadata;
+
+import io.spongepool.node.os.NativeFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of the active log file in the page cache of one disk directory, for {@link LogRestorer}. It has its own
+ * thread, because a disk can hang, so the copy may lack the latest records. Thread-safe.
+ */
+public final class LogCopier implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogCopier.class);
+    private static final long MIN_INTERVAL_MILLIS = 20;
+    private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long RETRY_INTERVAL_MILLIS = 1000;
+    private static final long STOP_TIMEOUT_MILLIS = 1000;
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    /** One generation of the log. Its bytes up to the committed length do not change while it is {@link #source}. */
+    private static final class Source {
+        final ByteBuffer bytes;
+        volatile long commitWord;
+
+        Source(LogFile file) {
+            bytes = file.getBytes();
+            commitWord = file.getCommitWord();
+        }
+    }
+
+    private record Copy(Source source, Path directory, Path path, int length) {}
+
+    private final LogCopyNames names;
+    private final Supplier<List<Path>> diskDirectories;
+    private final Predicate<Path> isAttached;
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private final Semaphore changeSignal = new Semaphore(0);
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final Thread thread = new Thread(this::runCopyLoop, "spongepool-log-copy");
+
+    /** Changed, and its bytes read, only while this object is locked. */
+    private volatile @Nullable Source source;
+
+    private @Nullable Copy copy;
+
+    /** {@code diskDirectories} lists the working ones, and {@code isAttached} rejects one whose disk is not mounted. */
+    public LogCopier(Path memoryDirectory, Supplier<List<Path>> diskDirectories, Predicate<Path> isAttached)
+            throws IOException {
+        this.isAttached = isAttached;
+        names = new LogCopyNames(memoryDirectory);
+        this.diskDirectories = diskDirectories;
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** Call it when {@code active} has a new snapshot, before the previous file is changed or unmapped. */
+    synchronized void setActiveFile(@Nullable LogFile active) {
+        source = active == null ? null : new Source(active);
+        signalChange();
+    }
+
+    void onAppend(LogFile active) {
+        Source current = source;
+        if (current != null) {
+            current.commitWord = active.getCommitWord();
+            signalChange();
+        }
+    }
+
+    /** Copies the remaining records, unless the disk hangs. */
+    @Override
+    public void close() {
+        stopSignal.countDown();
+        signalChange();
+        try {
+            thread.join(STOP_TIMEOUT_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        setActiveFile(null);
+    }
+
+    private void signalChange() {
+        if (changeSignal.availablePermits() == 0) {
+            changeSignal.release();
+        }
+    }
+
+    private void runCopyLoop() {
+        try {
+            while (stopSignal.getCount() > 0) {
+                var unused = changeSignal.tryAcquire(IDLE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+                changeSignal.drainPermits();
+                unused = stopSignal.await(
+                        updateCopy() ? MIN_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            }
+            updateCopy();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns false if no directory has accepted the records. */
+    private boolean updateCopy() {
+        Source current = source;
+        List<Path> directories = diskDirectories.get();
+        if (current == null) {
+            return true;
+        }
+        Copy previous = copy;
+        if (previous != null && previous.source().equals(current) && directories.contains(previous.directory())) {
+            try {
+                copy = extendCopy(previous);
+                return true;
+            } catch (IOException e) {
+                LOG.debug("Cannot extend {}", previous.path(), e);
+            }
+        }
+        for (Path directory : directories) {
+            try {
+                if (isAttached.test(directory)) {
+                    createCopy(current, directory, directories);
+                    return true;
+                }
+            } catch (IOException e) {
+                LOG.debug("Cannot copy the metadata log to {}", directory, e);
+            }
+        }
+        return false;
+    }
+
+    /** The previous copies stay until the new one is complete. */
+    private void createCopy(Source current, Path directory, List<Path> directories) throws IOException {
+        Path path = names.createPath(directory);
+        Copy created = null;
+        NativeFile.create(path).close();
+        try {
+            created = extendCopy(new Copy(current, directory, path, 0));
+        } finally {
+            if (created == null || created.length() == 0) {
+                Files.deleteIfExists(path);
+            }
+        }
+        if (created.length() == 0) {
+            return;
+        }
+        boolean sameDirectory = copy != null && copy.directory().equals(directory);
+        copy = created;
+        for (Path other : sameDirectory ? List.of(directory) : directories) {
+            try {
+                LogCopyNames.deleteOtherCopies(other, path);
+            } catch (IOException e) {
+                LOG.debug("Cannot delete the outdated copies of the metadata log in {}", other, e);
+            }
+        }
+    }
+
+    /** Returns {@code previous} if a compaction has replaced its source. The file is closed to allow an unmount. */
+    private Copy extendCopy(Copy previous) throws IOException {
+        long commitWord = previous.source().commitWord;
+        int length = LogFile.getCommittedLength(commitWord);
+        if (length == previous.length() && Files.size(previous.path()) >= length) {
+            return previous;
+        }
+        try (NativeFile file = NativeFile.open(previous.path())) {
+            if (file.getLength() < previous.length()) {
+                throw new IOException(previous.path() + " was truncated");
+            }
+            for (int offset = previous.length(); offset < length; offset += BUFFER_BYTES) {
+                if (!fillBuffer(previous.source(), offset, Math.min(BUFFER_BYTES, length - offset))) {
+                    return previous;
+                }
+                file.writeFully(List.of(buffer), offset);
+            }
+            file.writeFully(List.of(buffer.clear().putLong(commitWord).flip()), LogFile.COMMIT_OFFSET);
+        }
+        return new Copy(previous.source(), previous.directory(), previous.path(), length);
+    }
+
+    private synchronized boolean fillBuffer(Source expected, int offset, int length) {
+        boolean current = expected.equals(source);
+        if (current) {
+            buffer.clear().limit(length).put(0, expected.bytes, offset, length);
+        }
+        return current;
+    }
+}

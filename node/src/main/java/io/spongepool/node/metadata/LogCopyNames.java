@@ -1,0 +1,62 @@
+package io.spongepool.node.metadata;
+
+import io.spongepool.node.os.FileModes;
+import io.spongepool.node.storage.Directories;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/**
+ * Names the log's copies in the disk directories. A name has a hash of the boot id and the memory directory, because a
+ * copy is valid for neither another boot nor another node, and the monotonic clock, which orders the copies of one boot.
+ */
+final class LogCopyNames {
+    private static final String PREFIX = "metadata-copy-";
+    private static final Pattern ANY_NAME = Pattern.compile(PREFIX + "[0-9a-f]{32}-[0-9]+");
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+
+    record Copy(Path path, long creationMicros) {}
+
+    private final String ownPrefix;
+
+    LogCopyNames(Path memoryDirectory) throws IOException {
+        byte[] key = (Files.readString(BOOT_ID_FILE) + memoryDirectory).getBytes(StandardCharsets.UTF_8);
+        ownPrefix = PREFIX + UUID.nameUUIDFromBytes(key).toString().replace("-", "") + "-";
+    }
+
+    Path createPath(Path diskDirectory) {
+        return diskDirectory.resolve(ownPrefix + System.nanoTime() / 1000);
+    }
+
+    List<Copy> listValidCopies(Path diskDirectory) throws IOException {
+        List<Copy> copies = new ArrayList<>();
+        for (long creationMicros : Directories.listFileNumbers(diskDirectory, ownPrefix)) {
+            Path path = diskDirectory.resolve(ownPrefix + creationMicros);
+            if (FileModes.isOwnFile(path)) {
+                copies.add(new Copy(path, creationMicros));
+            }
+        }
+        return copies;
+    }
+
+    /** Deletes all copies in {@code diskDirectory} but {@code current}, those of earlier boots included. */
+    static void deleteOtherCopies(Path diskDirectory, Path current) throws IOException {
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(diskDirectory, PREFIX + "*")) {
+            for (Path entry : entries) {
+                if (!entry.equals(current)
+                        && ANY_NAME.matcher(entry.getFileName().toString()).matches()) {
+                    Files.deleteIfExists(entry);
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw new IOException("Cannot list " + diskDirectory, e);
+        }
+    }
+}

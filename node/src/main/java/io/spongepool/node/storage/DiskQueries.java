@@ -1,0 +1,42 @@
+package io.spongepool.node.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Examines paths on several disks in parallel, so that a failed or hung disk does not prevent a start. */
+public final class DiskQueries {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskQueries.class);
+    private static final int TIMEOUT_SECONDS = 3;
+
+    public interface Query<T> {
+        List<T> queryPath(Path path) throws IOException;
+    }
+
+    private DiskQueries() {}
+
+    /** Returns the results for those {@code paths} whose query succeeds within the timeout. */
+    public static <T> List<T> queryPaths(Collection<Path> paths, Query<T> query) {
+        Executor pool = ThreadPools.createPool("disk-query", Math.max(1, paths.size()));
+        List<CompletableFuture<List<T>>> results = paths.stream()
+                .map(path -> CompletableFuture.supplyAsync(() -> runQuery(path, query), pool)
+                        .completeOnTimeout(List.of(), TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                .toList();
+        return results.stream().flatMap(result -> result.join().stream()).toList();
+    }
+
+    private static <T> List<T> runQuery(Path path, Query<T> query) {
+        try {
+            return query.queryPath(path);
+        } catch (IOException e) {
+            LOG.debug("Cannot examine {}", path, e);
+            return List.of();
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.spongepool.systemtests.hosts;
+
+import static io.spongepool.systemtests.client.TestFiles.MIB;
+import static io.spongepool.systemtests.client.TestFiles.verifyFile;
+import static io.spongepool.systemtests.client.TestFiles.writeFile;
+import static io.spongepool.systemtests.client.TestFiles.writeRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import io.spongepool.client.SpillFile;
+import io.spongepool.client.SpillOutputStream;
+import io.spongepool.client.SpillSession;
+import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node is restarted with other paths in its configuration, or without the disk that has its overflow files. */
+class ChangedPathTest {
+    private static final int FILE_BYTES = 3 * MIB;
+
+    @TempDir
+    Path directory;
+
+    private LocalCluster cluster;
+    private LocalNode node;
+    private String initialConfig;
+
+    @BeforeEach
+    void startNode() throws IOException {
+        cluster = LocalCluster.builder(directory).nodeCount(1).start();
+        node = cluster.getNode(0);
+        initialConfig = Files.readString(node.getConfigFile());
+    }
+
+    @AfterEach
+    void stopNode() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"memory.directory", "disk.directories", "node.socket", "memory.directory disk.directories"})
+    void refusesChangeUntilTasksHaveFinished(String keys) throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            node.kill();
+            changePaths(keys);
+            assertThatIOException().isThrownBy(node::start).withMessageContaining(keys.split(" ", -1)[0] + " ");
+            Files.writeString(node.getConfigFile(), initialConfig);
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+        }
+        await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("SESSIONS") == 0);
+        node.stop();
+        changePaths(keys);
+        node.start();
+        assertThat(node.isRunning()).isTrue();
+    }
+
+    /** That is the state after a start on a full tmpfs. */
+    @Test
+    void refusesChangeWithoutRecordInMemoryDirectory() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            node.kill();
+            Files.delete(node.getMemoryDirectory().resolve("paths"));
+            changePaths("disk.directories");
+            assertThatIOException().isThrownBy(node::start).withMessageContaining("disk.directories included");
+            Files.writeString(node.getConfigFile(), initialConfig);
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    /** An older release starts without writing the record, so it is then missing or describes an earlier start. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresMissingOrOutdatedRecord(boolean outdated) throws IOException {
+        Path memoryFile = node.getMemoryDirectory().resolve("paths");
+        Path diskFile = node.getDiskDirectory().resolve("paths");
+        String outdatedRecord = Files.readString(memoryFile).replace("node.sock", "earlier.sock");
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            node.restart();
+            node.kill();
+            for (Path path : List.of(memoryFile, diskFile, Path.of(node.getSocket() + ".paths"))) {
+                Files.deleteIfExists(path);
+                if (outdated) {
+                    Files.writeString(path, outdatedRecord);
+                }
+            }
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    @Test
+    void acceptsRemovalOfMissingDirectoryAndFindsItsFilesUnderNewName() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            node.kill();
+            Files.move(node.getDiskDirectory(), Path.of(node.getDiskDirectory() + "2"));
+            changePaths("disk.directories");
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata-", "segment-"})
+    void refusesStartWhileDiskOfOverflowFilesIsMissing(String namePrefix) throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = session.createFile();
+            try (SpillOutputStream output = file.openOutputStream()) {
+                writeRange(output, 1, 0, 10_000);
+                output.sync();
+                node.kill();
+                moveToOverflowFiles(namePrefix);
+                Path unmounted = Files.move(node.getDiskDirectory(), directory.resolve("unmounted"));
+                assertThatIOException().isThrownBy(node::start).withMessageContaining("Mount the disk");
+                Files.move(unmounted, node.getDiskDirectory());
+                node.start();
+            }
+            verifyFile(file, 1, 10_000);
+        }
+    }
+
+    private void moveToOverflowFiles(String namePrefix) throws IOException {
+        String[] names = node.getMemoryDirectory().toFile().list((parent, name) -> name.startsWith(namePrefix));
+        assertThat(names).isNotEmpty();
+        for (int index = 0; index < names.length; index++) {
+            Path file = node.getMemoryDirectory().resolve(names[index]);
+            Files.createSymbolicLink(
+                    file, Files.move(file, node.getDiskDirectory().resolve("overflow-a-" + (index + 1))));
+        }
+    }
+
+    /** Appends "2" to the values of {@code keys}, which are separated by spaces. */
+    private void changePaths(String keys) throws IOException {
+        List<String> changedKeys = List.of(keys.split(" ", -1));
+        Files.writeString(
+                node.getConfigFile(),
+                initialConfig
+                        .lines()
+                        .map(line -> changedKeys.contains(line.substring(0, line.indexOf('='))) ? line + "2" : line)
+                        .collect(Collectors.joining("\n", "", "\n")));
+    }
+}

@@ -1,0 +1,152 @@
+package io.spongepool.systemtests.hosts;
+
+import static io.spongepool.systemtests.client.TestFiles.MIB;
+import static io.spongepool.systemtests.client.TestFiles.verifyFile;
+import static io.spongepool.systemtests.client.TestFiles.writeFile;
+import static io.spongepool.systemtests.client.TestFiles.writeRange;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import io.spongepool.client.DataUnavailableException;
+import io.spongepool.client.SpillFile;
+import io.spongepool.client.SpillOutputStream;
+import io.spongepool.client.SpillSession;
+import io.spongepool.node.cluster.LocalCluster;
+import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.cluster.os.Commands;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The metadata log is removed or damaged while its node is down. */
+class LogCopyTest {
+    private static final int FILE_BYTES = 3 * MIB;
+    private static final int COMMIT_OFFSET = 16;
+    private static final int HEADER_BYTES = 24;
+
+    @TempDir
+    Path directory;
+
+    private LocalCluster cluster;
+    private LocalNode node;
+
+    @BeforeEach
+    void startNode() throws IOException {
+        cluster = LocalCluster.builder(directory).nodeCount(1).start();
+        node = cluster.getNode(0);
+    }
+
+    @AfterEach
+    void stopNode() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void keepsPlacedChunksAfterRemovalOfMemoryDirectory() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            killWithCurrentCopy();
+            Commands.runCommand("rm", "-r", node.getMemoryDirectory());
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+            verifyFile(writeFile(session, 2, FILE_BYTES), 2, FILE_BYTES);
+        }
+    }
+
+    @Test
+    void keepsStagedBytesAfterCorruption() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = session.createFile();
+            try (SpillOutputStream output = file.openOutputStream()) {
+                writeRange(output, 1, 0, FILE_BYTES);
+                output.sync();
+                killWithCurrentCopy();
+                Path active = findActiveFile();
+                byte[] bytes = Files.readAllBytes(active);
+                bytes[readCommittedLength(active) - 1] ^= 1;
+                Files.write(active, bytes);
+                node.start();
+            }
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    /** The copy names a staging slot that has been reused, and lacks the end of one file and all of another. */
+    @Test
+    void failsReadsOfBytesThatOutdatedCopyLacks() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile placed = writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            SpillFile extended = session.createFile();
+            byte[] outdatedCopy;
+            try (SpillOutputStream output = extended.openOutputStream()) {
+                writeRange(output, 2, 0, 10_000);
+                output.sync();
+                killWithCurrentCopy();
+                outdatedCopy = Files.readAllBytes(findActiveFile());
+                node.start();
+                writeRange(output, 2, 10_000, FILE_BYTES);
+            }
+            SpillFile unknown = writeFile(session, 3, FILE_BYTES);
+            killWithCurrentCopy();
+            for (Path copy : listCopies()) {
+                Files.write(copy, outdatedCopy);
+            }
+            Files.delete(findActiveFile());
+            node.start();
+
+            verifyFile(placed, 1, FILE_BYTES);
+            assertThatIOException()
+                    .isThrownBy(() -> verifyFile(extended, 2, FILE_BYTES))
+                    .withMessageContaining("is not sealed");
+            assertThatIOException()
+                    .isThrownBy(() -> verifyFile(unknown, 3, FILE_BYTES))
+                    .isInstanceOf(DataUnavailableException.class);
+        }
+    }
+
+    private void killWithCurrentCopy() throws IOException {
+        await().atMost(Tasks.TIMEOUT).until(() -> {
+            node.pause();
+            byte[] header = readHeader(findActiveFile());
+            for (Path copy : listCopies()) {
+                if (Arrays.equals(readHeader(copy), header)) {
+                    return true;
+                }
+            }
+            node.resume();
+            return false;
+        });
+        node.kill();
+    }
+
+    private List<Path> listCopies() throws IOException {
+        try (Stream<Path> files = Files.list(node.getDiskDirectory())) {
+            return files.filter(file -> file.getFileName().toString().startsWith("metadata-copy-"))
+                    .toList();
+        }
+    }
+
+    /** The committed length of a standby file is negative. */
+    private Path findActiveFile() throws IOException {
+        Path first = node.getMemoryDirectory().resolve("metadata-0");
+        return readCommittedLength(first) > 0 ? first : first.resolveSibling("metadata-1");
+    }
+
+    private static int readCommittedLength(Path file) throws IOException {
+        return ByteBuffer.wrap(readHeader(file)).getInt(COMMIT_OFFSET);
+    }
+
+    private static byte[] readHeader(Path file) throws IOException {
+        return Arrays.copyOf(Files.readAllBytes(file), HEADER_BYTES);
+    }
+}
