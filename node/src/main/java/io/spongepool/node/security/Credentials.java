@@ -16,6 +16,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ import javax.security.auth.x500.X500Principal;
 public final class Credentials {
     static final String NODE_FILE = "node.pem";
     static final String TRUSTED_FILE = "trusted.pem";
+    private static final List<Integer> SUPPORTED_CURVE_BITS = List.of(256, 384);
 
     private final PrivateKey key;
     private final List<X509Certificate> chain;
@@ -51,6 +53,12 @@ public final class Credentials {
         if (Files.getPosixFilePermissions(nodeFile).contains(PosixFilePermission.OTHERS_READ)) {
             throw new IOException(
                     nodeFile + " contains a private key and is readable by all users; set its mode to 0600");
+        }
+        int curveBits =
+                ((ECKey) credentials.key).getParams().getCurve().getField().getFieldSize();
+        if (!SUPPORTED_CURVE_BITS.contains(curveBits)) {
+            throw new IOException("The private key in " + nodeFile + " is on a curve of " + curveBits
+                    + " bits, and the TLS library accepts only P-256 and P-384");
         }
         try {
             if (!credentials.hasMatchingKey()) {

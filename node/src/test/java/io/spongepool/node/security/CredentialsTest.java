@@ -75,6 +75,17 @@ class CredentialsTest {
     }
 
     @Test
+    void refusesCurveThatHandshakesCannotUse() throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(521);
+        KeyPair keys = generator.generateKeyPair();
+        PemFile.writeFile(
+                directory.resolve("trusted.pem"), null, List.of(createCertificate("CN=root", "CN=root", 9, keys)));
+        PemFile.writeFile(nodeFile, keys.getPrivate(), List.of(createCertificate("CN=root", "CN=node", 9, keys)));
+        assertLoadFails("curve of 521 bits");
+    }
+
+    @Test
     void refusesRotationStepsOutOfOrder() throws IOException {
         assertThatIOException()
                 .isThrownBy(() -> CredentialFiles.activateRotation(directory))
