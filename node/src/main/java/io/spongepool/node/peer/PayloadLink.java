@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.spongepool.node.peer.addressing.Peer;
 import io.spongepool.node.peer.codec.Frame;
 import io.spongepool.node.peer.codec.RoutingMessage;
 import java.util.UUID;
@@ -50,10 +51,10 @@ final class PayloadLink {
         token = route.isOutbound() ? offeredToken : token;
     }
 
-    /** Starts to open the socket, unless this side has accepted the connection or has already tried. */
+    /** Starts to open the socket, unless this side has accepted the connection or has already tried, or a transfer has stalled recently. */
     void dialOnce() {
         UUID offeredToken = token;
-        if (dialed || offeredToken == null || !route.isOutbound()) {
+        if (dialed || offeredToken == null || !route.isOutbound() || hasRecentStall()) {
             return;
         }
         dialed = true;
@@ -76,12 +77,19 @@ final class PayloadLink {
     /** Takes over {@code channel}, which has sent the token and has no event loop. Any thread may call it. */
     void acceptSocket(Channel channel) {
         tlsChannel.eventLoop().register(channel).addListener(future -> {
-            if (future.isSuccess()) {
+            if (future.isSuccess() && hasRecentStall()) {
+                channel.close();
+            } else if (future.isSuccess()) {
                 attachSocket(channel);
                 connection.sendRoutingMessage(new RoutingMessage.PayloadReady());
                 onReady();
             }
         });
+    }
+
+    private boolean hasRecentStall() {
+        Peer peer = route.peer;
+        return peer != null && context.payloadStalls.hasRecentStall(peer.instanceId());
     }
 
     void onReady() {
@@ -132,6 +140,10 @@ final class PayloadLink {
     }
 
     void close() {
+        Peer peer = route.peer;
+        if (peer != null && isReceiving()) {
+            context.payloadStalls.recordStall(peer.instanceId());
+        }
         if (token != null) {
             context.payloadLinksByToken.remove(token, this);
         }

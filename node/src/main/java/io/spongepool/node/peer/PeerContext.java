@@ -27,6 +27,7 @@ final class PeerContext {
     /** The accepted connections whose payload socket may still arrive. */
     final Map<UUID, PayloadLink> payloadLinksByToken = new ConcurrentHashMap<>();
 
+    final PayloadStallTable payloadStalls = new PayloadStallTable();
     final LocalAddresses localAddresses;
     final ReachabilityCheck reachability = new ReachabilityCheck();
     final DialFailureTable seedFailures = new DialFailureTable();

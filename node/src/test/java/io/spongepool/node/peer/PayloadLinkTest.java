@@ -130,6 +130,30 @@ class PayloadLinkTest {
         await().until(() -> receiver.getMetric(Metric.PEER_PARTIAL_BYTES) == 0 && !allocator.hasLiveBuffers());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsPayloadsInTlsAfterConnectionFailsDuringTransfer(boolean senderRedials) throws Exception {
+        TestPeer sender = startPeer(1, 0);
+        TestPeer receiver = startPeer(0, 0);
+        establishLink(sender, receiver);
+        sender.sendTo(receiver, createReply(4 * MIB, true));
+        await().until(() -> receiver.getMetric(Metric.PEER_PARTIAL_BYTES) > 0);
+        sender.network.changeIdentity(sender.node);
+        assertThat(receiver.takeDisconnect()).isEqualTo(sender.node.address());
+        if (!senderRedials) {
+            receiver.sendTo(sender, new PeerMessage.Probe(1));
+            sender.takeDelivery();
+        }
+        for (int index = 0; index < 30; index++) {
+            sender.sendTo(receiver, createReply(Frame.MIN_DETACHED_BYTES, true));
+            takeVerifiedReply(receiver);
+        }
+        long socketBytes = sender.getMetric(Metric.PEER_PAYLOAD_SOCKET_BYTES_TOTAL);
+        sender.sendTo(receiver, createReply(Frame.MIN_DETACHED_BYTES, true));
+        takeVerifiedReply(receiver);
+        assertThat(sender.getMetric(Metric.PEER_PAYLOAD_SOCKET_BYTES_TOTAL)).isEqualTo(socketBytes);
+    }
+
     @Test
     void rejectsSocketWithUnknownToken() throws Exception {
         TestPeer dialer = startPeer(0, 0);

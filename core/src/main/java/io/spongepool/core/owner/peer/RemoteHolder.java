@@ -13,6 +13,7 @@ public final class RemoteHolder {
     private final HolderHealth health = new HolderHealth();
     private final HolderLease lease = new HolderLease();
     private final PutWindow putWindow = new PutWindow();
+    private final PutFailureHistory putFailures = new PutFailureHistory();
     private Load load = Load.NONE;
     private boolean inWorkingSet;
 
@@ -34,6 +35,10 @@ public final class RemoteHolder {
 
     public PutWindow getPutWindow() {
         return putWindow;
+    }
+
+    public PutFailureHistory getPutFailures() {
+        return putFailures;
     }
 
     public Load getLoad() {

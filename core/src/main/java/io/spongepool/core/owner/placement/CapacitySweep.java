@@ -133,7 +133,9 @@ public final class CapacitySweep {
             long now = context.getRunningNanos();
             conclusive &= now - firstUnansweredNanos.computeIfAbsent(node, unused -> now) >= UNANSWERED_NANOS;
         }
-        if (selector.hasSpace(holder, slotBytes) && !holder.isUnreachableFor(Membership.RESTART_NANOS, context)) {
+        if (selector.hasSpace(holder, slotBytes)
+                && !holder.isUnreachableFor(Membership.RESTART_NANOS, context)
+                && !holder.getPutFailures().isFailingFor(Membership.RESTART_NANOS, context.getRunningNanos())) {
             machinesWithSpace.add(node.machineId());
             workingSet.addHolder(holder, member -> member.isUnreachable() || !selector.hasSpace(member, slotBytes));
         }

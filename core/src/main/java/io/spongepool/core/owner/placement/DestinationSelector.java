@@ -43,6 +43,19 @@ public final class DestinationSelector {
     }
 
     StripeOffer describeStripe(Session session, int slotBytes, boolean memoryAllowed) {
+        StripeOffer offer = describeStripe(session, slotBytes, memoryAllowed, false);
+        return offer.width() == 0 && capacity.getDiskFreeBytes() < slotBytes
+                ? describeStripe(session, slotBytes, memoryAllowed, true)
+                : offer;
+    }
+
+    /** A slow holder is used only if nothing else has room, since a delay may affect all holders for good. */
+    private boolean isUsable(RemoteHolder holder, boolean slowAllowed) {
+        return !(slowAllowed ? holder.isUnreachableFor(0, context) : holder.isSuspect(context.getNanos()))
+                && !holder.getPutFailures().isBackingOff(context.getRunningNanos());
+    }
+
+    private StripeOffer describeStripe(Session session, int slotBytes, boolean memoryAllowed, boolean slowAllowed) {
         int maxCount = Math.min(context.settings.getStripeWidth(), workingSet.getMaxStripeWidth()) + 1;
         HolderChooser.Request request = new HolderChooser.Request(slotBytes, memoryAllowed);
         // A disk that its own node needs is used only when this node's disks are full.
@@ -56,9 +69,7 @@ public final class DestinationSelector {
         long diskBytesPerSecond = 0;
         for (RemoteHolder holder : workingSet.getMembers()) {
 
-            if (holder.isSuspect(context.getNanos())
-                    || !request.fits(holder)
-                    || (holder.isDiskBusy() && !busyAllowed)) {
+            if (!isUsable(holder, slowAllowed) || !request.fits(holder) || (holder.isDiskBusy() && !busyAllowed)) {
                 continue;
             }
             String machine = holder.getNode().machineId();
@@ -129,8 +140,12 @@ public final class DestinationSelector {
             return localSpace ? local : Destination.Local.NO_SPACE;
         }
         HolderChooser.Request request = new HolderChooser.Request(slotBytes, memoryAllowed);
-        List<RemoteHolder> holders = listEligibleHolders(chunk);
+        List<RemoteHolder> holders = listEligibleHolders(chunk, false);
         holders.removeIf(holder -> !request.fits(holder) || (localSpace && holder.isDiskBusy()));
+        if (holders.isEmpty() && !localSpace) {
+            holders = listEligibleHolders(chunk, true);
+            holders.removeIf(holder -> !request.fits(holder));
+        }
         boolean localOpen =
                 localSpace && capacity.getWriteQueue().getPendingBytes(true) < capacity.getDiskQueueLimitBytes();
         if (holders.isEmpty()) {
@@ -161,7 +176,7 @@ public final class DestinationSelector {
                                 holder.getLoad().diskBytesPerSecond()));
     }
 
-    private List<RemoteHolder> listEligibleHolders(Chunk chunk) {
+    private List<RemoteHolder> listEligibleHolders(Chunk chunk, boolean slowAllowed) {
         List<RemoteHolder> eligible = new ArrayList<>();
         Stripe stripe = chunk.getStripe();
         if (stripe == null) {
@@ -174,9 +189,8 @@ public final class DestinationSelector {
         }
         NodeInfo source =
                 chunk.getLocation() instanceof Location.Remote remote && !chunk.isDamaged() ? remote.holder() : null;
-        long now = context.getNanos();
         for (RemoteHolder holder : workingSet.getMembers()) {
-            if (!holder.isSuspect(now)
+            if (isUsable(holder, slowAllowed)
                     && !occupiedMachines.contains(holder.getNode().machineId())
                     && !holder.getNode().equals(source)) {
                 eligible.add(holder);

@@ -233,6 +233,7 @@ public final class Mover {
             cleanCopies.startCopy(chunk, Tier.REMOTE_DISK, move.getData().share());
         }
         long startNanos = context.getNanos();
+        long startRunningNanos = context.getRunningNanos();
         boolean immediate = reservation.inMemory() && holder.getBurstBytes() >= 0;
         holders.sendRequest(
                 holder,
@@ -254,6 +255,12 @@ public final class Mover {
                 reply -> {
                     holder.getPutWindow().addBytes(reservation.inMemory(), -move.getSlotBytes());
                     ledger.unreserveCopy(move, reservation);
+                    if (reply != null) {
+                        holder.getPutFailures().recordReply(move.getSlotBytes());
+                    } else if (context.getRunningNanos() - startRunningNanos < RequestTable.DATA_TIMEOUT_NANOS) {
+                        // A stalled transfer breaks its connection before the timeout. A slow disk does not.
+                        holder.getPutFailures().recordFailure(context.getRunningNanos());
+                    }
                     if (reply != null && immediate) {
                         holders.recordLatency(context.getNanos() - startNanos);
                     }
