@@ -15,6 +15,9 @@ public final class PigAgent {
     private static final String HOOKS = "io/spongepool/pig/PigHooks.";
     private static final String COMMITTER =
             "org/apache/pig/backend/hadoop/executionengine/mapReduceLayer/PigOutputCommitter";
+    private static final String FETCH_STORE = "org/apache/pig/backend/hadoop/executionengine/fetch/FetchPOStoreImpl";
+    private static final String OPERATORS =
+            "org/apache/pig/backend/hadoop/executionengine/physicalLayer/relationalOperators/";
     private static final String CONTEXT_PARAMETER = "(Lorg/apache/hadoop/mapreduce/TaskAttemptContext;)";
 
     private static final CallSite BEGIN_TASK = new CallSite(
@@ -26,6 +29,15 @@ public final class PigAgent {
             CallSite.Kind.METHOD_ENTRY_WITH_ARGUMENT,
             COMMITTER + ".needsTaskCommit" + CONTEXT_PARAMETER + "Z",
             HOOKS + "checkTask" + CONTEXT_PARAMETER + "V");
+
+    /** A direct fetch, as for DUMP with LIMIT, runs in Pig's own JVM and has no PigOutputCommitter. */
+    private static final CallSite BEGIN_FETCH = new CallSite(
+            CallSite.Kind.METHOD_ENTRY,
+            FETCH_STORE + ".createStoreFunc(L" + OPERATORS + "POStore;)Lorg/apache/pig/StoreFuncInterface;",
+            HOOKS + "beginFetch()V");
+
+    private static final CallSite CHECK_FETCH =
+            new CallSite(CallSite.Kind.METHOD_ENTRY, FETCH_STORE + ".tearDown()V", HOOKS + "checkOutput()V");
 
     private static final CallSite CREATE_SPILL_FILE = new CallSite(
             CallSite.Kind.REPLACE_WITH_CALLER,
@@ -43,7 +55,8 @@ public final class PigAgent {
             .addSpillClass(DATA + "FileList")
             // DefaultAbstractBag creates java.io.tmpdir with these.
             .allowFileCalls("java/io/File.<init>", "java/io/File.mkdir")
-            .addTaskClass(COMMITTER, BEGIN_TASK, CHECK_TASK);
+            .addTaskClass(COMMITTER, BEGIN_TASK, CHECK_TASK)
+            .addTaskClass(FETCH_STORE, BEGIN_FETCH, CHECK_FETCH);
 
     private PigAgent() {}
 

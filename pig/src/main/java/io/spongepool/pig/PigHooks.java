@@ -54,17 +54,13 @@ public final class PigHooks {
         return file.get();
     }
 
+    public static synchronized void beginFetch() {
+        discardFailedStores();
+    }
+
     public static synchronized void beginTask(TaskAttemptContext context) {
-        List<SpillStore> failedStores = new ArrayList<>();
-        for (SpillStore store : STORES) {
-            if (store.getFailureRecord().hasFailed()) {
-                failedStores.add(store);
-                closeStore(store);
-            }
-        }
-        EARLIER_FAILED_STORES.set(failedStores);
-        if (failedStores.contains(currentStore)
-                || attemptNumber != context.getTaskAttemptID().getId()) {
+        discardFailedStores();
+        if (attemptNumber != context.getTaskAttemptID().getId()) {
             currentStore = null;
             attemptNumber = context.getTaskAttemptID().getId();
         }
@@ -74,19 +70,45 @@ public final class PigHooks {
                 attemptNumber, context.getConfiguration().getInt(property, RetryPolicy.DEFAULT_MAX_FAILURE_COUNT));
     }
 
-    /** Fails the attempt before it commits if spilled data was lost since its start, which a UDF may have ignored. */
     public static synchronized void checkTask(TaskAttemptContext context) {
-        List<SpillStore> ignoredStores = EARLIER_FAILED_STORES.get();
-        for (SpillStore store : STORES) {
-            if (ignoredStores == null || !ignoredStores.contains(store)) {
-                store.getFailureRecord().checkOutput();
-                store.publishCounters((name, delta) -> incrementCounter(context, name, delta));
-            }
+        checkOutput();
+        for (SpillStore store : listRelevantStores()) {
+            store.publishCounters((name, delta) -> incrementCounter(context, name, delta));
+        }
+    }
+
+    /** Throws if spilled data was lost since the start of this thread's task or fetch, which a UDF may have ignored. */
+    public static synchronized void checkOutput() {
+        for (SpillStore store : listRelevantStores()) {
+            store.getFailureRecord().checkOutput();
         }
     }
 
     static synchronized void setSocket(@Nullable String path) {
         socket = path;
+    }
+
+    private static void discardFailedStores() {
+        List<SpillStore> failedStores = new ArrayList<>();
+        for (SpillStore store : STORES) {
+            if (store.getFailureRecord().hasFailed()) {
+                failedStores.add(store);
+                closeStore(store);
+            }
+        }
+        EARLIER_FAILED_STORES.set(failedStores);
+        if (failedStores.contains(currentStore)) {
+            currentStore = null;
+        }
+    }
+
+    private static List<SpillStore> listRelevantStores() {
+        List<SpillStore> stores = new ArrayList<>(STORES);
+        List<SpillStore> ignoredStores = EARLIER_FAILED_STORES.get();
+        if (ignoredStores != null) {
+            stores.removeAll(ignoredStores);
+        }
+        return stores;
     }
 
     private static void incrementCounter(TaskAttemptContext context, SpillCounter name, long delta) {

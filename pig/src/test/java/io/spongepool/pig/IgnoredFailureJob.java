@@ -20,7 +20,7 @@ import org.apache.pig.data.TupleFactory;
 public final class IgnoredFailureJob {
     private IgnoredFailureJob() {}
 
-    /** The argument is the first bag's row count. The working directory has the barrier and the output. */
+    /** The arguments are the first bag's row count and an optional "fetch". The working directory has the barrier and the output. */
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of("").toRealPath();
         PigServer pig = SkewedGroupJob.createPigServer(directory.toString());
@@ -30,12 +30,26 @@ public final class IgnoredFailureJob {
                     sizes = LOAD '%s' AS (row_count:int);
                     counts = FOREACH sizes GENERATE %s(row_count);
                     """.formatted(input, CountFunction.class.getName()));
+            if (arguments.length > 1) {
+                System.out.println("RESULT " + fetchCount(pig));
+                continue;
+            }
             Path output = directory.resolve("output-" + rowCount + "/part-m-00000");
             ExecJob job = pig.store("counts", output.getParent().toString());
             System.out.println("RESULT " + job.getStatus() + " "
                     + (Files.exists(output) ? Files.readAllLines(output) : List.of()));
         }
         pig.shutdown();
+    }
+
+    /** Pig runs this plan as a direct fetch, without a MapReduce job. */
+    private static String fetchCount(PigServer pig) throws IOException {
+        pig.registerQuery("first = LIMIT counts 1;");
+        try {
+            return "COMPLETED " + pig.openIterator("first").next().getAll();
+        } catch (IOException e) {
+            return "FAILED []";
+        }
     }
 
     /** Counts the tuples that it can read from a bag of over 100 runs, which Pig first merges into a new file. */

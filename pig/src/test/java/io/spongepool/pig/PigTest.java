@@ -110,6 +110,18 @@ class PigTest extends AbstractAgentTest {
         }
     }
 
+    @Test
+    void fetchesNothingIfFunctionIgnoresReadError() throws IOException {
+        try (JobProcess job = startJob(getAgentOptions(), IgnoredFailureJob.class, "80000", "fetch")) {
+            job.waitForBarrier();
+            eraseLentMemory();
+            job.releaseBarrier();
+
+            assertOnlyLaterQueryCommits(job, "Spongepool could not read spill file");
+            assertThat(job.findLogLines("job_local")).isEmpty();
+        }
+    }
+
     /** The bag's runs fit in the cluster, but their merged copy does not. */
     @Test
     void continuesRefusedMergeOnLocalDisk() throws IOException {
