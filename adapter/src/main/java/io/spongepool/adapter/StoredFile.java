@@ -68,7 +68,7 @@ public final class StoredFile {
             }
             return new StoredInputStream(this, reader != null ? reader : new RangeReader(this, head, tail));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
-            failureRecord.recordFailure("open", name, e);
+            recordLoss("open", e);
             throw failureRecord.describeFailure("open", name, e);
         }
     }
@@ -168,10 +168,7 @@ public final class StoredFile {
     }
 
     IOException handleReadFailure(Throwable cause) {
-        // No data is lost otherwise: Spark deletes spills while its read-ahead threads still read them.
-        if (!isDeleted && !store.isClosed()) {
-            failureRecord.recordFailure("read", name, cause);
-        }
+        recordLoss("read", cause);
         return failureRecord.describeFailure("read", name, cause);
     }
 
@@ -180,6 +177,13 @@ public final class StoredFile {
             idleReader = reader;
         } else {
             closeReader(reader);
+        }
+    }
+
+    /** A file that the engine has given up loses no data: Spark deletes spills while its helper threads use them. */
+    private void recordLoss(String operation, Throwable cause) {
+        if (!isDeleted && !store.isClosed()) {
+            failureRecord.recordFailure(operation, name, cause);
         }
     }
 
@@ -201,7 +205,7 @@ public final class StoredFile {
     private IOException handleWriteFailure(Throwable cause) {
         writeFailure = cause;
         if (!isRecoverable) {
-            failureRecord.recordFailure("write", name, cause);
+            recordLoss("write", cause);
         }
         // Pig would retry the spill for every added tuple, and drops a failed file without deleting it.
         store.switchToLocalDisk(SpillCounter.FALLBACK_NO_NODE, cause.toString());

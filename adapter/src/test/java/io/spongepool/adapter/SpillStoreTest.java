@@ -255,6 +255,19 @@ class SpillStoreTest {
         }
     }
 
+    @Test
+    void recordsNoFailureForOpenOrWriteOfDeletedFile() throws IOException {
+        try (SpillStore store = createStore(0)) {
+            StoredFile sealed = writeFile(store, "sealed", 300_000);
+            sealed.delete();
+            assertThatThrownBy(sealed::openInputStream).hasMessageContaining("it is deleted");
+            StoredFile unsealed = store.createFile("unsealed", this::allocateFile);
+            unsealed.delete();
+            assertThatThrownBy(() -> unsealed.getOutputStream().write(CONTENT)).isInstanceOf(IOException.class);
+            assertThat(store.getFailureRecord().hasFailed()).isFalse();
+        }
+    }
+
     private SpillStore createStore(int attemptNumber) {
         return new SpillStore(
                 " " + cluster.getNode(0).getSocket(),

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.ListIterator;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import scala.collection.BufferedIterator;
 import scala.collection.Iterator;
 import scala.collection.JavaConverters;
@@ -56,6 +57,9 @@ public final class IteratorChecks {
     static <T> Iterator<T> checkPreservingClass(Iterator<T> rows, FailureRecord failureRecord) {
         failureRecord.checkOutput();
         Object original = unwrapJavaIterator(rows);
+        if (original == null) {
+            return rows;
+        }
         boolean isCheckedInPlace = !isPlainLibraryIterator(original)
                 && (tryRegister(original, failureRecord) || tryRegister(rows, failureRecord));
         return isCheckedInPlace ? rows : wrapIterator(rows, failureRecord);
@@ -67,7 +71,7 @@ public final class IteratorChecks {
 
     /** Spark's Java API wraps a job's iterator, and unwraps it again for the job's next function. */
     @SuppressWarnings("deprecation") // Scala 2.12 lacks the successor of JavaConverters.
-    private static Object unwrapJavaIterator(Iterator<?> rows) {
+    private static @Nullable Object unwrapJavaIterator(Iterator<?> rows) {
         return rows.getClass().getName().endsWith("$JIteratorWrapper") ? JavaConverters.asJavaIterator(rows) : rows;
     }
 

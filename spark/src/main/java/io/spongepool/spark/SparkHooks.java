@@ -74,14 +74,14 @@ public final class SparkHooks {
      * A plugin's writer, such as Comet's, may take an iterator of its own RDD apart and read the rows without it. So
      * unless the iterator is Scala's, the task's later spills go to local disk.
      */
-    public static <K, V> void writeShuffle(ShuffleWriter<K, V> writer, Iterator<Product2<K, V>> rows)
+    public static <K, V> void writeShuffle(ShuffleWriter<K, V> writer, @Nullable Iterator<Product2<K, V>> rows)
             throws IOException {
         if (SPARK_WRITERS.contains(writer.getClass().getName())) {
             writer.write(checkRows(rows));
             return;
         }
         TaskState task = findTask();
-        if (task != null && !rows.getClass().getName().startsWith("scala.")) {
+        if (task != null && rows != null && !rows.getClass().getName().startsWith("scala.")) {
             task.store.bypassPool("its shuffle writer is " + writer.getClass().getName());
         }
         writer.write(checkJobRows(rows));
@@ -89,9 +89,9 @@ public final class SparkHooks {
     }
 
     /** Checks the rows that go to Spark's own code. */
-    public static <T> Iterator<T> checkRows(Iterator<T> rows) {
+    public static <T> @Nullable Iterator<T> checkRows(@Nullable Iterator<T> rows) {
         TaskState task = findTask();
-        return task == null ? rows : IteratorChecks.wrapIterator(rows, task.store.getFailureRecord());
+        return task == null || rows == null ? rows : IteratorChecks.wrapIterator(rows, task.store.getFailureRecord());
     }
 
     /** Checks the rows that go to a job's or a plugin's code. A job may pass null to its own function. */
