@@ -14,5 +14,11 @@ chmod u+w lib/node-*.jsa
 truncate --size=5M lib/node-*.jsa
 SPONGEPOOL_JAVA_OPTS=--dry-run bin/spongepool node
 bin/spongepool archive-classes
+# Red Hat 7, whose kernel is the oldest supported one, has Bash 4.2.
+BASH_COMPAT=4.2 SPONGEPOOL_JAVA_OPTS=--dry-run bin/spongepool node
+# A task's class path must outlast an upgrade, also if an earlier release printed it.
+IFS=: read -ra client_jars <<<"$(bin/spongepool classpath)"
+[[ ${client_jars[*]##*/} != *[0-9]* ]]
+ls "${client_jars[@]}" lib/spongepool-{client,protocol}-0.{1,2}.0.jar
 bin/spongepool report "$log_directory"/{mapreduce,spark} --top 1 --html report.html
 timeout 900 bin/spongepool demo

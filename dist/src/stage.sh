@@ -25,13 +25,19 @@ copy_adapter() {
 
 # Usage: stage_installation DESTINATION PROGRAM_MODULE...
 stage_installation() {
-  local destination=$1 module
+  local destination=$1 module release
   rm -rf "$destination"
   for module in "${@:2}"; do
     copy_program "$destination" "$module"
   done
   for module in protocol client hadoop spark pig tez hive; do
     copy_adapter "$destination" "$module"
+  done
+  # Releases up to 0.2.0 printed these names for the class paths of tasks, which outlive an upgrade.
+  for module in protocol client; do
+    for release in 0.1.0 0.2.0; do
+      cp "$destination/adapters/spongepool-$module.jar" "$destination/lib/spongepool-$module-$release.jar"
+    done
   done
   [[ ! -f $class_list ]] || install --mode=644 "$class_list" "$destination/lib"
   cp -r bin docs ./*.md dist/src/monitoring dist/src/deb/spongepool.service "$destination"
