@@ -17,8 +17,8 @@ final class EarlyLeaseRenewer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EarlyLeaseRenewer.class);
     private static final long INTERVAL_MILLIS = 1000;
 
-    /** The core's request ids are not negative, so it ignores the replies. */
-    private static final long REQUEST_ID = -1;
+    /** The core ignores the replies, since its request ids are not negative. The network uses -1. */
+    private static final long REQUEST_ID = -2;
 
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spongepool-early-leases", true));

@@ -83,7 +83,7 @@ public final class MemoryDirectory {
     /** Returns the path that has the content of {@code file}. Throws unless the node can have created that file. */
     public static Path resolveFile(Path file) throws IOException {
         boolean onDisk = Files.isSymbolicLink(file);
-        Path target = onDisk ? Files.readSymbolicLink(file) : file;
+        Path target = onDisk ? ShortLinks.readTarget(file) : file;
         if (!(onDisk ? isOverflowFile(target) : FileModes.isOwnFile(target))) {
             throw new IOException("memory.directory: " + file
                     + " is neither a file of the node's user nor a link to an overflow file");
@@ -94,7 +94,7 @@ public final class MemoryDirectory {
     /** Returns the overflow file to which {@code file} links. It may be missing. */
     public static Optional<Path> findOverflowTarget(Path file) throws IOException {
         return Files.isSymbolicLink(file)
-                ? Optional.of(Files.readSymbolicLink(file)).filter(MemoryDirectory::hasOverflowName)
+                ? Optional.of(ShortLinks.readTarget(file)).filter(MemoryDirectory::hasOverflowName)
                 : Optional.empty();
     }
 
@@ -197,20 +197,22 @@ public final class MemoryDirectory {
             try {
                 linkToDisk(file, backing);
             } catch (IOException e) {
-                // Writes go on without the link. restoreFiles tries again and reports the failure.
-                LOG.debug("Cannot link {}", file, e);
+                // The next process would find an outdated file under this name, or none.
+                backing.file().close();
+                Files.deleteIfExists(backing.path());
+                cause.addSuppressed(e);
+                continue;
             }
             return backing;
         }
         throw cause;
     }
 
-    /** Replaces {@code file} atomically. A link of under 128 bytes takes no page of the tmpfs. */
+    /** Replaces {@code file} atomically. */
     void linkToDisk(Path file, BackingFile backing) throws IOException {
-        Files.move(
-                Files.createSymbolicLink(prepareTemporaryPath(file), backing.path()),
-                file,
-                StandardCopyOption.ATOMIC_MOVE);
+        Path temporaryFile = prepareTemporaryPath(file);
+        ShortLinks.createLink(temporaryFile, backing.path());
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static boolean hasOverflowName(Path file) {

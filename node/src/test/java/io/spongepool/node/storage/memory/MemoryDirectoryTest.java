@@ -119,6 +119,40 @@ class MemoryDirectoryTest {
     }
 
     @Test
+    void linksToLongPathWhileTheTmpfsHasNoFreePage() throws IOException {
+        Path longPath = Files.createDirectories(disk.resolve(("v".repeat(60) + "/").repeat(5)));
+        try (TestMount mount = TestMount.mountTmpfs(tmpfs, 16 * MIB)) {
+            Path path = tmpfs.resolve("memory/file");
+            MemoryDirectory directory = new MemoryDirectory(tmpfs.resolve("memory"), () -> List.of(longPath));
+            try (MappedFile file = directory.createFile(path, MIB, false)) {
+                mount.fillFreeSpace();
+                file.allocateRange(0, MIB);
+                file.runWrite(() -> file.getMapping().slice(0, 4).putInt(7));
+            }
+            MemoryDirectory restarted = new MemoryDirectory(directory.getPath(), () -> List.of(longPath));
+            restarted.deleteOrphans();
+            assertThat(Files.size(path)).isEqualTo(MIB);
+            try (MappedFile file = restarted.openFile(path, MIB, false)) {
+                assertThat(file.getMapping().slice(0, 4).getInt()).isEqualTo(7);
+            }
+            restarted.deleteFile(path);
+            assertThat(longPath).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void failsAllocationIfFileCannotBeLinked() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(tmpfs, 16 * MIB);
+                MappedFile file = openDirectory().createFile(tmpfs.resolve("memory/file"), MIB, false)) {
+            // The temporary name of the link cannot be freed.
+            Files.createDirectories(tmpfs.resolve("memory/file.moving/entry"));
+            mount.fillFreeSpace();
+            assertThatIOException().isThrownBy(() -> file.allocateRange(0, MIB));
+            assertThat(disk).isEmptyDirectory();
+        }
+    }
+
+    @Test
     void failsAllocationOnFullTmpfsWithoutDisk() throws IOException {
         try (TestMount mount = TestMount.mountTmpfs(tmpfs, MIB);
                 MappedFile file = new MemoryDirectory(mount.getPath(), List::of)
