@@ -96,6 +96,7 @@ class ReclaimerTest {
 
         assertThat(holder.getStatus().get(Metric.LENT_RESIDENT_BYTES)).isEqualTo(12 * CHUNK_BYTES);
         assertThat(holder.getStatus().get(Metric.RECLAIM_ELAPSED_SECONDS)).isEqualTo(5);
+        assertThat(holder.getStatus().summary().state()).isEqualTo(HolderState.RECLAIMING);
         holder.disk.failing = false;
         queue.runFor(120 * SECOND);
         assertThat(holder.getStatus().get(Metric.LENT_RESIDENT_BYTES))

@@ -22,6 +22,8 @@ final class PageDropper {
         final RangeSet ranges = new RangeSet();
         final List<Runnable> callbacks = new ArrayList<>();
         int attemptCount;
+        /** The completed repeats since the last eviction, without those that had to spare untracked ranges. */
+        int repeatCount;
         /** A repeat may drop pooled neighbors. */
         boolean urgent;
 
@@ -48,12 +50,24 @@ final class PageDropper {
                 .sum();
     }
 
+    /** Returns the part of {@link #getUndroppedBytes} that is unconfirmed, or that not every alignment was tried on. */
+    long getDroppableBytes() {
+        return undroppedEvictions.values().stream()
+                .filter(drops -> drops.urgent && drops.repeatCount < ALIGNMENTS.size())
+                .mapToLong(drops -> drops.residentBytes)
+                .sum();
+    }
+
     /** {@code onComplete} runs after the first attempt. */
     void evictRange(Segment segment, Range range, boolean urgent, Runnable onComplete) {
         Drops drops = newEvictions.computeIfAbsent(segment, unused -> new Drops());
         drops.urgent |= urgent;
         drops.ranges.add(range);
         drops.callbacks.add(onComplete);
+        Drops undropped = undroppedEvictions.get(segment);
+        if (undropped != null) {
+            undropped.repeatCount = 0;
+        }
         flush.request();
     }
 
@@ -86,6 +100,7 @@ final class PageDropper {
                     repeatingSegments.remove(segment);
                     if (drops.equals(undroppedEvictions.get(segment))) {
                         drops.residentBytes -= previousBytes;
+                        drops.repeatCount = segment.untrackedRanges.isEmpty() ? drops.repeatCount + 1 : 0;
                         undroppedEvictions.values().removeIf(other -> other.residentBytes == 0);
                     }
                 });

@@ -47,8 +47,11 @@ final class Segment {
 
     /** False while no directory's listing has the file. {@link #volume} is then a guess. */
     boolean located = true;
-    /** The disk has refused pages in {@link #untrackedRanges}, which must therefore stay in the page cache. */
+    /** The disk has refused pages in {@link #untrackedRanges}, and it is too early to write them again. */
     boolean writeBackFailed;
+
+    /** Some of {@link #freedRanges} may be in the page cache. */
+    boolean hasCachedFreedRanges;
 
     Segment(Volume volume, long id) {
         this.volume = volume;

@@ -331,6 +331,11 @@ public final class SegmentStore implements DiskStore {
     }
 
     @Override
+    public long getDroppableBytes() {
+        return context.dropper.getDroppableBytes();
+    }
+
+    @Override
     public long getMaxUnwrittenBytes() {
         // The kernel starts to throttle midway between the limit and its half.
         return sumOverHealthyDevices(device -> Math.min(device.getDirtyLimitBytes(), 1L << 50) / 4 * 3);

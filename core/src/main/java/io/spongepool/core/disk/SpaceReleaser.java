@@ -50,6 +50,7 @@ final class SpaceReleaser {
         context.freedPoolBytes += poolBytes;
         segment.inactiveRanges.remove(range);
         segment.freedRanges.add(range);
+        segment.hasCachedFreedRanges = true;
         addSegment(segment);
         if (segment.liveRanges.isEmpty() && !unlinkScheduled) {
             unlinkScheduled = true;
@@ -77,20 +78,28 @@ final class SpaceReleaser {
 
     void runPass() {
         boolean failed = volume.getState() == Volume.State.FAILED;
-        if (failed || failing) {
-            segmentsWithFreedRanges.forEach(this::dropFreedPages);
+        for (Segment segment : segmentsWithFreedRanges) {
+            if (failed || failing || !canPunch(segment)) {
+                dropFreedPages(segment);
+            }
         }
         if (!failed) {
             releaseSpace(true);
         }
     }
 
+    /** The kernel drops a clean large page whole if it cannot split it at a hole, even if the device has refused it. */
+    private static boolean canPunch(Segment segment) {
+        return segment.located && segment.untrackedRanges.isEmpty();
+    }
+
     /** Returns the memory of freed slots while the disk cannot return their space. */
     private void dropFreedPages(Segment segment) {
         int poolBytes = segment.freedPoolBytes;
-        if (poolBytes == 0) {
+        if (poolBytes == 0 && !segment.hasCachedFreedRanges) {
             return;
         }
+        segment.hasCachedFreedRanges = false;
         segment.freedPoolBytes = 0;
         List<Range> ranges = segment.freedRanges.listRanges();
         volume.drops.<Map<Range, Integer>>runCall(
@@ -101,6 +110,7 @@ final class SpaceReleaser {
                             int residentBytes = Math.min(
                                     poolBytes,
                                     residentBytesByRange.values().stream().reduce(0, Integer::sum));
+                            segment.hasCachedFreedRanges |= !residentBytesByRange.isEmpty();
                             segment.freedPoolBytes += residentBytes;
                             context.freedPoolBytes -= poolBytes - residentBytes;
                         },
@@ -122,12 +132,16 @@ final class SpaceReleaser {
     private void startCall(Segment segment) {
         boolean empty = segment.liveRanges.isEmpty();
         int bytes = segment.freedRanges.getByteCount();
-        if (!empty && (bytes == 0 || !segment.located)) {
+        if (!empty && (bytes == 0 || !canPunch(segment))) {
+            if (bytes > 0 && segment.located) {
+                addSegment(segment);
+            }
             return;
         }
         List<Range> ranges = segment.freedRanges.takeRanges();
         int poolBytes = segment.freedPoolBytes;
         segment.freedPoolBytes = 0;
+        segment.hasCachedFreedRanges = false;
         runningSegments.add(segment);
         Callback<Boolean> callback = Callback.of(
                 unused -> {
@@ -149,6 +163,7 @@ final class SpaceReleaser {
                     }
                     failing = true;
                     segment.freedPoolBytes += poolBytes;
+                    segment.hasCachedFreedRanges = true;
                     ranges.forEach(segment.freedRanges::add);
                     segment.volume.releaser.addSegment(segment);
                     finishCall(segment);

@@ -26,6 +26,9 @@ final class Volume {
 
     private static final long WRITE_THROUGH_BYTES = 1L << 30;
 
+    /** Owners usually move refused chunks within this time. In a full cluster, only a new write-back can release them. */
+    private static final long REWRITE_DELAY_NANOS = 30 * Durations.SECOND;
+
     enum State {
         HEALTHY,
         FULL,
@@ -60,6 +63,7 @@ final class Volume {
     private boolean checking;
     private boolean attached;
     private boolean hasUnreportedRestoredSlots;
+    private boolean rewritePending;
     private long retryNanos;
     private long failureNanos = Durations.NEVER;
     private long lastWriteNanos;
@@ -138,6 +142,7 @@ final class Volume {
 
     /** A test write cannot prove a recovery: on a full thin volume, it may get a block that was provisioned before. */
     void recordWriteBackFailure(Failure failure) {
+        rewritePending = true;
         startWriteThrough();
         recordFailure(new Failure(Failure.Kind.UNAVAILABLE, failure.message()));
         // The other files' errors would otherwise fail the directory again, one after each recovery.
@@ -178,6 +183,13 @@ final class Volume {
         }
         if (files.hasFailureMarker() && !isWriteThrough()) {
             files.setFailureMarker(false);
+        }
+        if (rewritePending
+                && state != State.FAILED
+                && context.getNanos() - writeBackFailureNanos >= REWRITE_DELAY_NANOS) {
+            rewritePending = false;
+            context.locator.listExpectedSegments(this).forEach(segment -> segment.writeBackFailed = false);
+            untrackedWriter.queueAllSegments(false);
         }
         if (checking || isStalled()) {
             return;

@@ -85,7 +85,7 @@ public final class Reclaimer {
         if (draining) {
             return leases.countCopies() == 0 && getUnreturnedBytes() == 0 ? HolderState.DRAINED : HolderState.DRAINING;
         }
-        return getUnreturnedBytes() > 0 ? HolderState.RECLAIMING : HolderState.ACTIVE;
+        return getRemainingBytes() > 0 ? HolderState.RECLAIMING : HolderState.ACTIVE;
     }
 
     long getAdmissionLimitBytes() {
@@ -124,7 +124,8 @@ public final class Reclaimer {
     void updateGauges() {
         context.metrics.set(Metric.LEND_LIMIT_BYTES, getAdmissionLimitBytes());
         context.metrics.set(
-                Metric.RECLAIM_REMAINING_BYTES, getUnreturnedBytes() + (draining ? store.diskBytes.get() : 0));
+                Metric.RECLAIM_REMAINING_BYTES,
+                draining ? getUnreturnedBytes() + store.diskBytes.get() : getRemainingBytes());
         context.metrics.set(
                 Metric.RECLAIM_ELAPSED_SECONDS,
                 reclaimStartNanos == Durations.NEVER ? 0 : (context.getNanos() - reclaimStartNanos) / Durations.SECOND);
@@ -136,7 +137,7 @@ public final class Reclaimer {
                 ? List.of(Problem.createCritical(
                         "Reclaim overdue",
                         "The reclaim has run for " + elapsedSeconds + " s and has "
-                                + Text.formatMebibytes(getUnreturnedBytes()) + " left; check the disks"))
+                                + Text.formatMebibytes(getRemainingBytes()) + " left; check the disks"))
                 : List.of();
     }
 
@@ -174,6 +175,14 @@ public final class Reclaimer {
                 Math.min(
                         lendLimitBytes,
                         capacity.getPoolLimitBytes() - capacity.getLocalMemory().getUsedBytes()));
+    }
+
+    /** Returns {@link #getUnreturnedBytes} and, during a reclaim, the evicted pages that are still to be dropped. */
+    private long getRemainingBytes() {
+        long cachedBytes = reclaimStartNanos == Durations.NEVER
+                ? 0
+                : context.environment.disk().getDroppableBytes();
+        return Math.max(0, capacity.getLentMemory().getUsedBytes() + cachedBytes - getAdmissionLimitBytes());
     }
 
     private long getUnreturnedBytes() {

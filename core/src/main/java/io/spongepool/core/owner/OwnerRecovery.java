@@ -115,6 +115,11 @@ final class OwnerRecovery {
         }
         ledger.reserveCopy(chunk, chunk.getLocation());
         ledger.registerChunk(chunk);
+        // The chunk keeps its location, because its disk may return before it is repaired.
+        if (chunk.getLocation() instanceof Location.LocalDisk slot
+                && context.environment.disk().isInFailedDirectory(slot.address())) {
+            ledger.markDamaged(chunk, slot);
+        }
         if (chunk.getLocation() instanceof Location.Staged) {
             chunk.getFile().getReadyChunks().add(chunk);
         }

@@ -59,7 +59,7 @@ public interface DiskStore extends ChunkStore {
     /** Returns whether a restored slot is in the page cache. It blocks. */
     boolean isCached(long address);
 
-    /** Returns whether a slot's directory has failed. Reads from the page cache may still succeed. */
+    /** Returns whether a slot's directory has failed or its file is missing. Reads from the page cache may still succeed. */
     boolean isInFailedDirectory(long address);
 
     /**
@@ -79,6 +79,9 @@ public interface DiskStore extends ChunkStore {
 
     /** Returns the bytes of urgently evicted slots that the kernel has not yet dropped. */
     long getUndroppedBytes();
+
+    /** Returns {@link #getUndroppedBytes} without the pages that repeated attempts could not drop, as on a tmpfs. */
+    long getDroppableBytes();
 
     /** Returns the pool memory that freed slots still occupy. Holes are punched in batches, once a second. */
     long getFreedPoolBytes();

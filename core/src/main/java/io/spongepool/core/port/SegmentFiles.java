@@ -123,8 +123,8 @@ public interface SegmentFiles {
     /**
      * Submits the dirty pages of a range to the device, and completes when all of its pages are written. Calls are
      * submitted and completed in order, and one is submitted without waiting for the previous one to complete. After a
-     * failure, any page of the segment that was dirty may be clean and not on the disk. The next process receives that
-     * failure too.
+     * failure, any page of the segment that was dirty may be clean and not on the disk. Later calls therefore write the
+     * cached pages of their ranges again. The next process receives the failure once more.
      */
     void writeBack(long segmentId, Range range, Callback<Boolean> callback);
 

@@ -60,6 +60,43 @@ class UnconfirmedPageTest extends StoreTestBase {
     }
 
     @Test
+    void writesRefusedSlotsAgainAndDropsThemOnceDiskHasRecovered() {
+        List<Long> addresses = writeRefusedSlots();
+        clock.runForMillis(10_000);
+        assertThat(store.getDroppableBytes()).isEqualTo(4 * MIB);
+
+        disk.failures.clear();
+
+        assertThat(measureMillisUntil(() -> disk.getCachedBytes() == 0)).isLessThan(40_000);
+        assertThat(addresses).noneMatch(store::isInFailedDirectory);
+    }
+
+    @Test
+    void dropsRefusedSlotsThatAreFreedInFailedDirectory() {
+        List<Long> addresses = writeRefusedSlots();
+
+        freeSlots(addresses);
+        clock.runForMillis(3000);
+
+        assertThat(store.countFailedDirectories()).isOne();
+        assertThat(disk.getCachedBytes()).isZero();
+    }
+
+    @Test
+    void punchesNoHoleBesideRefusedSlots() {
+        List<Long> addresses = writeRefusedSlots();
+        disk.failures.clear();
+        disk.blockCalls("punch");
+
+        freeSlots(addresses.subList(0, 1));
+        clock.runForMillis(20_000);
+
+        assertThat(disk.countBlockedCalls("punch")).isZero();
+        assertThat(disk.getCachedBytes()).isEqualTo(3 * MIB);
+        measureMillisUntil(() -> disk.countBlockedCalls("punch") == 1);
+    }
+
+    @Test
     void countsRestoredSlotsAsUnwrittenUntilItHasWrittenThem() {
         startStore(disk);
         List<Long> addresses = writeSlots(40, MIB, 4);
@@ -119,5 +156,16 @@ class UnconfirmedPageTest extends StoreTestBase {
 
         assertThat(store.getFailureReasons()).containsOnlyKeys("first");
         assertThat(disk.failureMarker).isTrue();
+    }
+
+    /** Returns four evicted slots of one segment in a directory that keeps failing. */
+    private List<Long> writeRefusedSlots() {
+        startStore(disk);
+        List<Long> addresses = writeSlots(4, MIB, 1);
+        disk.failures.put("writeBack", Failure.Kind.UNAVAILABLE);
+        disk.failures.put("writeTestBlock", Failure.Kind.UNAVAILABLE);
+        evictSlots(addresses, true);
+        measureMillisUntil(() -> evictionCount == 4);
+        return addresses;
     }
 }

@@ -178,6 +178,11 @@ final class AuditedDiskStore implements DiskStore {
     }
 
     @Override
+    public long getDroppableBytes() {
+        return store.getDroppableBytes();
+    }
+
+    @Override
     public long getFreedPoolBytes() {
         return store.getFreedPoolBytes();
     }

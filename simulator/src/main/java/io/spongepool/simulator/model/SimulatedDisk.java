@@ -116,6 +116,7 @@ public final class SimulatedDisk implements SegmentFiles {
 
     @Override
     public InitialState getInitialState() {
+        files.values().forEach(file -> file.writeFailed |= file.refused);
         return new InitialState(Optional.of(listLengths()), Optional.of(createAttachment()), "");
     }
 
@@ -241,6 +242,8 @@ public final class SimulatedDisk implements SegmentFiles {
             // Unlike other calls, these complete in order.
             process.schedule(writeBackEndNanos - nowNanos, () -> {
                 if (file.writeFailed) {
+                    file.writeFailed = false;
+                    file.refused = true;
                     callback.onFailure(DEVICE_ERROR);
                 } else {
                     callback.onSuccess(true);

@@ -93,8 +93,11 @@ final class SimulatedFile {
     /** When the last submitted write ends. */
     long writeEndNanos;
 
-    /** A write has failed, which every later write-back reports. */
+    /** A write has failed, and no call has reported that yet. */
     boolean writeFailed;
+
+    /** A call has reported a failed write, which each later process receives once more. */
+    boolean refused;
 
     static Range alignToPages(Range range) {
         int offset = range.offset() & -PAGE_BYTES;

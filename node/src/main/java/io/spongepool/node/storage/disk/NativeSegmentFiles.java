@@ -376,7 +376,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     private boolean waitForWrite(long segmentId, Range range) throws IOException {
         // The test decides rangeSyncWorks.
         initialTest.exceptionally(error -> false).join();
-        if (markers.wasSyncInterrupted(segmentId)) {
+        if (markers.needsRewrite(segmentId)) {
             createAction(segmentId, Mode.WRITE, file -> SlotCopier.rewriteCachedBlocks(file, range, allocator))
                     .run();
         }

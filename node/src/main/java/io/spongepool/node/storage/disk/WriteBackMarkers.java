@@ -29,7 +29,7 @@ public final class WriteBackMarkers {
 
     private final Path directory;
     private final Set<String> names = ConcurrentHashMap.newKeySet();
-    private final Set<String> inheritedNames;
+    private final Set<String> inheritedNames = ConcurrentHashMap.newKeySet();
 
     public WriteBackMarkers(Path memoryDirectory) throws IOException {
         directory = memoryDirectory.resolve("write-back");
@@ -38,7 +38,7 @@ public final class WriteBackMarkers {
                 files.forEach(file -> names.add(file.getFileName().toString()));
             }
         }
-        inheritedNames = Set.copyOf(names);
+        inheritedNames.addAll(names);
     }
 
     /** Recreates the markers that were removed or could not be created. */
@@ -46,14 +46,14 @@ public final class WriteBackMarkers {
         names.stream().filter(name -> Files.notExists(directory.resolve(name))).forEach(this::createFile);
     }
 
-    /** Returns whether an earlier process ended during a {@link #runSync}, which may have consumed an error. */
-    boolean wasSyncInterrupted(long segmentId) {
-        return inheritedNames.contains(PENDING_PREFIX + segmentId);
+    /** Returns whether a {@link #runSync} has consumed an error of the segment, or may have because its process ended. */
+    boolean needsRewrite(long segmentId) {
+        return wasSyncInterrupted(segmentId) || names.contains(REFUSED_PREFIX + segmentId);
     }
 
-    /** Runs {@code sync}, one at a time for a segment. After a failure, all later calls for that segment fail too. */
+    /** Runs {@code sync}, one at a time for a segment. The first call repeats a failure of an earlier process instead. */
     void runSync(long segmentId, Sync sync) throws IOException {
-        if (names.contains(REFUSED_PREFIX + segmentId)) {
+        if (inheritedNames.remove(REFUSED_PREFIX + segmentId)) {
             throw new IOException("An earlier write-back of " + DiskDirectory.FILE_PREFIX + segmentId + " has failed");
         }
         setMarker(PENDING_PREFIX + segmentId, true);
@@ -79,6 +79,10 @@ public final class WriteBackMarkers {
 
     void setFailed(Path diskDirectory, boolean failed) {
         setMarker(formatFailureName(diskDirectory), failed);
+    }
+
+    private boolean wasSyncInterrupted(long segmentId) {
+        return inheritedNames.contains(PENDING_PREFIX + segmentId);
     }
 
     private synchronized void setMarker(String name, boolean present) {

@@ -161,7 +161,10 @@ class NativeSegmentFilesTest {
     void enforcesSizeCap() throws IOException {
         startStore(createSettings(List.of(root), 10 * MIB, 0, WRITE_RATE));
         CompletableFuture<Chunk> pending = driver.startWrite(store, MIB - 1, 0);
-        assertThat(store.getAvailableBytes()).isEqualTo(9 * MIB);
+        // The write is submitted on the core executor.
+        assertThat(CompletableFuture.supplyAsync(store::getAvailableBytes, driver.core)
+                        .join())
+                .isEqualTo(9 * MIB);
         assertThat(driver.fillStore(store, MIB)).hasSize(9);
 
         freeChunks(store, List.of(pending.join()));

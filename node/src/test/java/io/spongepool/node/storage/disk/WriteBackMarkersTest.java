@@ -21,10 +21,10 @@ class WriteBackMarkersTest {
         new WriteBackMarkers(directory)
                 .runSync(
                         7,
-                        () -> assertThat(new WriteBackMarkers(directory).wasSyncInterrupted(7))
+                        () -> assertThat(new WriteBackMarkers(directory).needsRewrite(7))
                                 .isTrue());
 
-        assertThat(new WriteBackMarkers(directory).wasSyncInterrupted(7)).isFalse();
+        assertThat(new WriteBackMarkers(directory).needsRewrite(7)).isFalse();
     }
 
     @Test
@@ -62,6 +62,9 @@ class WriteBackMarkersTest {
         assertThat(markers.hasFailed(DISK)).isTrue();
         assertThat(markers.hasFailed(Path.of("/data/2"))).isFalse();
         assertThatThrownBy(() -> markers.runSync(7, () -> {})).hasMessageContaining("earlier write-back");
+        markers.runSync(7, () -> {});
+        assertThat(markers.needsRewrite(7)).isTrue();
         markers.runSync(8, () -> {});
+        assertThat(markers.needsRewrite(8)).isFalse();
     }
 }
