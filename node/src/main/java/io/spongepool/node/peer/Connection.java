@@ -32,6 +32,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 8;
     private static final int STALL_TIMEOUT_SECONDS = 5;
+    private static final int KEEP_ALIVE_TIMEOUT_SECONDS = 10;
+
+    /** One is too few, since every reply is a write that nothing answers. */
+    private static final int MAX_UNANSWERED_WRITE_COUNT = 2;
 
     private final PeerContext context;
     private final Router router;
@@ -54,6 +58,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
     private boolean goodbyeReceived;
     private @Nullable Throwable failure;
     private int secondsSinceRead;
+
+    /** The seconds since the last message, other than the answer to a keep-alive request. */
+    private int idleSeconds;
+
+    /** The number of timer intervals since the last read in which a message was written. */
+    private int unansweredWriteCount;
+
+    private int secondsSinceKeepAlive;
 
     Connection(PeerContext context, Router router, RoutingProtocol routing, Route route, Channel channel) {
         super(ByteBuf.class);
@@ -123,6 +135,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
             List<PeerMessage> batch = receivedMessages;
             receivedMessages = new ArrayList<>();
             context.getCounter(Metric.PEER_RECEIVED_MESSAGES_TOTAL).add(batch.size());
+            if (route.superseded) {
+                router.restoreRoute(route);
+            }
             router.deliverMessages(peer.node(), batch);
         }
     }
@@ -143,6 +158,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
 
     @Override
     public void onRoutingMessage(RoutingMessage message) {
+        idleSeconds = message instanceof RoutingMessage.LookupReply ? idleSeconds : 0;
         throttle.releaseReservation();
         if (message instanceof RoutingMessage.PayloadOffer offer) {
             payloadLink.onOffer(offer.token());
@@ -174,6 +190,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
 
     @Override
     public void onMessage(PeerMessage message) {
+        idleSeconds = 0;
         if (!admitted || peer == null) {
             // The reply would go to the other process that has this address.
             message.release();
@@ -238,15 +255,30 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
     /** Called once a second. Counting calls, not time, keeps a pause of this process from expiring its connections. */
     void checkTimeouts() {
         secondsSinceRead = throttle.isSuspended() || payloadLink.isReceiving() ? 0 : secondsSinceRead + 1;
+        idleSeconds = secondsSinceRead == 0 ? 0 : idleSeconds + 1;
         if (peer == null) {
             checkTimeout("The handshake", secondsSinceRead, HANDSHAKE_TIMEOUT_SECONDS);
         } else if (decoder.getPartialFrameBytes() > 0 || goodbyeWrite != null) {
             checkTimeout("Receiving", secondsSinceRead, STALL_TIMEOUT_SECONDS);
-        } else if (secondsSinceRead >= IDLE_TIMEOUT_SECONDS) {
+        } else if (idleSeconds >= IDLE_TIMEOUT_SECONDS) {
             sendGoodbye();
         }
+        checkKeepAlive();
         checkTimeout("A payload", payloadLink.updateStalledSeconds(), STALL_TIMEOUT_SECONDS);
         checkTimeout("Sending", writer.updateStalledSeconds(), STALL_TIMEOUT_SECONDS);
+    }
+
+    /** TCP's timeout misses a dead connection behind a proxy, which acknowledges the bytes. */
+    private void checkKeepAlive() {
+        boolean written = writer.pollMessageWritten();
+        if (secondsSinceRead <= 1 || peer == null || !peer.supportsRouting()) {
+            unansweredWriteCount = 0;
+            secondsSinceKeepAlive = 0;
+        } else if (unansweredWriteCount == MAX_UNANSWERED_WRITE_COUNT) {
+            checkTimeout("A keep-alive request", ++secondsSinceKeepAlive, KEEP_ALIVE_TIMEOUT_SECONDS);
+        } else if (written && ++unansweredWriteCount == MAX_UNANSWERED_WRITE_COUNT) {
+            routing.sendKeepAlive(route);
+        }
     }
 
     private void checkTimeout(String operation, int elapsedSeconds, int timeoutSeconds) {

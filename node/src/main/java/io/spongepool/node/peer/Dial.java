@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.spongepool.node.peer.addressing.Destination;
+import io.spongepool.node.peer.addressing.HostResolver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Connects to a {@link Destination}. It tries the IP addresses of the host name first and those in the address book
  * next, with staggered attempts as in RFC 8305. An attempt succeeds only when its handshake has shown the intended node,
- * since many hosts have the same private addresses. Confined to one event loop.
+ * since many hosts have the same private addresses. A pending name lookup never keeps a dial from failing, so that the
+ * next dial retries the known IP addresses. Confined to one event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The result future reports every outcome.
 final class Dial {
@@ -41,11 +42,16 @@ final class Dial {
     private static final long HANDSHAKE_STAGGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+    /** After a known IP address has failed, a dial waits for the name lookup only until that is this old. */
+    private static final long RESOLVER_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long POLL_MILLIS = 20;
 
     private final PeerContext context;
     private final Destination destination;
     private final String address;
+    private final int port;
+    private final HostResolver.Lookup nameLookup;
     private final Bootstrap bootstrap;
     private final EventLoop eventLoop;
     private final BooleanSupplier lookupSender;
@@ -59,12 +65,13 @@ final class Dial {
     private boolean lookupSent;
     private boolean nodeUnresponsive;
     private @Nullable List<InetAddress> resolved;
-    private int port;
     private Throwable failure;
 
     /**
      * {@code lookupSender} asks the seeds to update the address book, and returns whether it reached any.
      * {@code handshaker} takes over a connected channel, and fails unless the given destination answers on it.
+     *
+     * @throws UnknownHostException if the destination's address is malformed
      */
     Dial(
             PeerContext context,
@@ -72,7 +79,8 @@ final class Dial {
             Bootstrap bootstrap,
             EventLoop eventLoop,
             BooleanSupplier lookupSender,
-            BiFunction<Channel, Destination, CompletableFuture<Void>> handshaker) {
+            BiFunction<Channel, Destination, CompletableFuture<Void>> handshaker)
+            throws UnknownHostException {
         this.context = context;
         this.destination = destination;
         this.address = destination.address();
@@ -80,39 +88,26 @@ final class Dial {
         this.eventLoop = eventLoop;
         this.lookupSender = lookupSender;
         this.handshaker = handshaker;
-        failure = new IOException("Address " + address + " resolves only to this node");
+        if (!address.matches(".+:\\d{1,5}")) {
+            throw new UnknownHostException("Address '" + address + "' does not have the form host:port");
+        }
+        port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+        nameLookup = context.resolver.startLookup(address);
+        failure = new UnknownHostException("The name lookup for " + address + " has not returned");
     }
 
-    /** Completes on the event loop. {@code resolver} runs the blocking name resolution. */
-    CompletableFuture<Void> start(Executor resolver) {
-        if (!address.matches(".+:\\d{1,5}")) {
-            return CompletableFuture.failedFuture(
-                    new UnknownHostException("Address '" + address + "' does not have the form host:port"));
-        }
-        int colonIndex = address.lastIndexOf(':');
-        port = Integer.parseInt(address.substring(colonIndex + 1));
-        resolver.execute(() -> resolveHost(address.substring(0, colonIndex)));
+    /** Completes on the event loop. */
+    CompletableFuture<Void> start() {
+        nameLookup.result().whenCompleteAsync(this::onResolved, eventLoop);
         pollProgress();
         return result;
     }
 
-    private void resolveHost(String host) {
-        if (result.isDone()) {
-            return;
+    private void onResolved(@Nullable List<InetAddress> ipAddresses, @Nullable Throwable cause) {
+        resolved = nameLookup.getIpAddresses();
+        if (attempted.isEmpty()) {
+            failure = cause == null ? new IOException("Address " + address + " resolves only to this node") : cause;
         }
-        try {
-            List<InetAddress> ipAddresses = List.of(InetAddress.getAllByName(host));
-            eventLoop.execute(() -> onResolved(ipAddresses));
-        } catch (UnknownHostException e) {
-            eventLoop.execute(() -> {
-                failure = attempted.isEmpty() ? e : failure;
-                onResolved(List.of());
-            });
-        }
-    }
-
-    private void onResolved(List<InetAddress> ipAddresses) {
-        resolved = ipAddresses;
         advanceState();
     }
 
@@ -128,7 +123,7 @@ final class Dial {
             if (!result.isDone()) {
                 startNextAttempt(System.nanoTime());
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             result.completeExceptionally(e);
         }
     }
@@ -136,11 +131,13 @@ final class Dial {
     private void startNextAttempt(long nowNanos) {
         boolean idle = connecting.isEmpty() && handshakeCount == 0;
         long staggerNanos = handshakeCount == 0 ? STAGGER_NANOS : HANDSHAKE_STAGGER_NANOS;
-        if (!(idle && resolved != null) && nowNanos - lastAttemptNanos < staggerNanos) {
+        long nameLookupNanos = nowNanos - nameLookup.startNanos();
+        if (!(idle && (resolved != null || nameLookupNanos >= STAGGER_NANOS))
+                && nowNanos - lastAttemptNanos < staggerNanos) {
             return;
         }
         // Only the host name can be an alias. The address book and its sources know nodes by advertised address.
-        if (resolved != null && connectToNext(resolved, destination, nowNanos)) {
+        if (connectToNext(resolved == null ? nameLookup.previousIpAddresses() : resolved, destination, nowNanos)) {
             return;
         }
         // Just after a start, no seed is connected yet.
@@ -149,10 +146,11 @@ final class Dial {
             return;
         }
         // After a refusal the node is probably down, and its requests should fail now. The next dial has the reply.
-        boolean awaitingLookup = !nodeUnresponsive
-                && !context.settings.seeds().isEmpty()
-                && nowNanos - startNanos < LOOKUP_TIMEOUT_NANOS;
-        if (idle && resolved != null && !awaitingLookup) {
+        boolean awaitingLookup = nodeUnresponsive
+                ? resolved == null && nameLookupNanos < RESOLVER_GRACE_NANOS
+                : (resolved == null || !context.settings.seeds().isEmpty())
+                        && nowNanos - startNanos < LOOKUP_TIMEOUT_NANOS;
+        if (idle && !awaitingLookup) {
             result.completeExceptionally(failure);
         }
     }
@@ -179,7 +177,12 @@ final class Dial {
             onAttemptFailed(attempt.cause());
         } else if (!result.isDone()) {
             handshakeCount++;
-            handshaker.apply(attempt.channel(), target).whenCompleteAsync(this::onHandshakeEnded, eventLoop);
+            try {
+                handshaker.apply(attempt.channel(), target).whenCompleteAsync(this::onHandshakeEnded, eventLoop);
+            } catch (RuntimeException | Error e) {
+                attempt.channel().close();
+                onHandshakeEnded(null, e);
+            }
         }
     }
 

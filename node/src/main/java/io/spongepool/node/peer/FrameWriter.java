@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.peer.codec.Frame;
+import io.spongepool.node.peer.codec.FrameType;
 import io.spongepool.node.peer.codec.Preamble;
 import io.spongepool.node.peer.codec.RoutingMessage;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class FrameWriter {
     private boolean suspended;
 
     private int stalledSeconds;
+    private boolean messageWritten;
     private int version = Preamble.MAX_VERSION;
 
     FrameWriter(PeerContext context, Channel channel, SendQueue queue, PayloadLink payloadLink) {
@@ -190,6 +192,8 @@ final class FrameWriter {
     }
 
     private void appendFrame(Frame frame, ByteBuf output) {
+        // A holder repeats EVICT to a paused owner, which needs the connection as soon as it resumes.
+        messageWritten |= frame.type() != FrameType.ROUTING && frame.type() != FrameType.EVICT;
         if (frame.canDetachPayload()) {
             payloadLink.dialOnce();
         }
@@ -220,6 +224,13 @@ final class FrameWriter {
     private ByteBuf countBytes(ByteBuf output) {
         context.getCounter(Metric.PEER_SENT_BYTES_TOTAL).add(output.readableBytes());
         return output;
+    }
+
+    /** Returns whether a message has been written since the previous call. */
+    boolean pollMessageWritten() {
+        boolean written = messageWritten;
+        messageWritten = false;
+        return written;
     }
 
     /** Called once a second; returns how long the socket has refused more bytes. */

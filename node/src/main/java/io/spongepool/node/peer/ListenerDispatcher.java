@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ListenerDispatcher {
     final Executor core;
     private final List<Consumer<PeerListener>> earlyEvents = new ArrayList<>();
-    private @Nullable PeerListener listener;
+    private volatile @Nullable PeerListener listener;
     private volatile BiConsumer<String, InetAddress> conflictHandler = (address, ipAddress) -> {};
 
     ListenerDispatcher(Executor core) {
@@ -26,6 +26,11 @@ final class ListenerDispatcher {
             earlyEvents.forEach(event -> event.accept(newListener));
             earlyEvents.clear();
         });
+    }
+
+    /** Before this is true, the core executor may be busy with the replay of the metadata log. */
+    boolean hasListener() {
+        return listener != null;
     }
 
     void setConflictHandler(BiConsumer<String, InetAddress> handler) {

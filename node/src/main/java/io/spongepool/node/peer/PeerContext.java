@@ -5,6 +5,7 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.peer.addressing.AddressBook;
 import io.spongepool.node.peer.addressing.DialFailureTable;
+import io.spongepool.node.peer.addressing.HostResolver;
 import io.spongepool.node.peer.addressing.LocalAddresses;
 import io.spongepool.node.peer.addressing.ReachabilityCheck;
 import java.security.SecureRandom;
@@ -20,6 +21,7 @@ final class PeerContext {
     final long instanceId = new SecureRandom().nextLong() | 1;
     final PeerSettings settings;
     final ByteBufAllocator allocator;
+    final HostResolver resolver;
     final RateLimiter sendLimiter;
     final RateLimiter receiveLimiter;
     final ReceiveBudget receiveBudget = new ReceiveBudget();
@@ -34,7 +36,8 @@ final class PeerContext {
     private final Map<Metric, LongAdder> counters = new EnumMap<>(Metric.class);
     private volatile NodeInfo self;
 
-    PeerContext(NodeInfo self, PeerSettings settings, ByteBufAllocator allocator) {
+    PeerContext(NodeInfo self, PeerSettings settings, ByteBufAllocator allocator, HostResolver resolver) {
+        this.resolver = resolver;
         this.self = self;
         this.settings = settings;
         this.allocator = allocator;

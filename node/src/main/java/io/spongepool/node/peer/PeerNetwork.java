@@ -12,7 +12,9 @@ import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.port.Network;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
+import io.spongepool.node.peer.addressing.AddressBook;
 import io.spongepool.node.peer.addressing.Destination;
+import io.spongepool.node.peer.addressing.HostResolver;
 import io.spongepool.node.peer.codec.Frame;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The network between nodes, specified in docs/peer-protocol.md. Thread-safe. */
 public final class PeerNetwork implements Network, AutoCloseable {
+    private static final int ALIAS_CHECK_SECONDS = 10;
+
     private final PeerContext context;
     private final ListenerDispatcher dispatcher;
     private final Router router;
@@ -45,7 +49,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
         router = new Router(context, dispatcher);
         connector = new SocketConnector(context, router, dispatcher, eventLoops, credentials);
         serverChannel = connector.bindServer();
-        timeoutTimer = serverChannel.eventLoop().scheduleWithFixedDelay(this::checkTimeouts, 1, 1, TimeUnit.SECONDS);
+        timeoutTimer = schedulePeriodicTask(this::checkTimeouts, 1, 1);
     }
 
     /**
@@ -59,10 +63,18 @@ public final class PeerNetwork implements Network, AutoCloseable {
             ByteBufAllocator allocator,
             Executor core)
             throws IOException {
+        return bind(new PeerContext(self, settings, allocator, new HostResolver()), credentials, core);
+    }
+
+    static PeerNetwork bind(PeerContext context, @Nullable Credentials credentials, Executor core) throws IOException {
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
-                settings.threadCount(), new DefaultThreadFactory("spongepool-peer", true), EpollIoHandler.newFactory());
+                context.settings.threadCount(),
+                new DefaultThreadFactory("spongepool-peer", true),
+                EpollIoHandler.newFactory());
         try {
-            return new PeerNetwork(new PeerContext(self, settings, allocator), credentials, eventLoops, core);
+            // Netty starts each thread at its first task, when the user may have reached the thread limit.
+            eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
+            return new PeerNetwork(context, credentials, eventLoops, core);
         } catch (IOException | RuntimeException e) {
             stopEventLoops(eventLoops);
             throw e;
@@ -73,9 +85,29 @@ public final class PeerNetwork implements Network, AutoCloseable {
     public void start(PeerListener listener) {
         dispatcher.setListener(listener);
         serverChannel.config().setAutoRead(true);
-        var unused = serverChannel
+        var unused = schedulePeriodicTask(connector::dialOwnAddressIfForeign, 0, 60);
+        unused = schedulePeriodicTask(connector.routing::checkAliases, ALIAS_CHECK_SECONDS, ALIAS_CHECK_SECONDS);
+    }
+
+    /** Netty would cancel a task that throws, and report nothing. The core executor treats the error as fatal. */
+    Future<?> schedulePeriodicTask(Runnable task, int delaySeconds, int intervalSeconds) {
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                dispatcher.core.execute(() -> {
+                    throw e;
+                });
+            }
+        };
+        return serverChannel
                 .eventLoop()
-                .scheduleWithFixedDelay(connector::dialOwnAddressIfForeign, 0, 1, TimeUnit.MINUTES);
+                .scheduleWithFixedDelay(guardedTask, delaySeconds, intervalSeconds, TimeUnit.SECONDS);
+    }
+
+    /** Returns the IP addresses at which this node has seen others. */
+    public AddressBook getAddressBook() {
+        return context.addressBook;
     }
 
     /**
@@ -140,7 +172,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
     /** Advances all timeouts by one second. */
     void checkTimeouts() {
         router.checkTimeouts();
-        connector.routing.checkReachability();
+        // The listening socket accepts nothing before the start.
+        if (dispatcher.hasListener()) {
+            connector.routing.checkReachability();
+        }
     }
 
     /** Does what the idle timeout does, for tests. */
@@ -155,7 +190,6 @@ public final class PeerNetwork implements Network, AutoCloseable {
     public void close() {
         timeoutTimer.cancel(false);
         router.close();
-        connector.close();
         stopEventLoops(eventLoops);
     }
 

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.peer.addressing.Destination;
 import io.spongepool.node.peer.addressing.Peer;
+import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,6 +33,12 @@ final class Route {
 
     /** Null until the router has accepted the handshake. */
     volatile @Nullable Peer peer;
+
+    /** Set before {@link #peer}. */
+    volatile @Nullable InetAddress remoteIpAddress;
+
+    /** True while a newer connection to the same process has taken over the sends. */
+    volatile boolean superseded;
 
     /** False once no further frame may be queued. Guarded by the router. */
     boolean writable = true;

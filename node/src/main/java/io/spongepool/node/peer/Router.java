@@ -52,7 +52,7 @@ final class Router {
     boolean offerFrame(Destination destination, Frame frame, ObjLongConsumer<Route> dialer) {
         Route route = enqueueFrame(destination, frame, dialer);
         if (route != null) {
-            route.scheduleWrite(dispatcher.core);
+            route.scheduleWrite(dispatcher.hasListener() ? dispatcher.core : Runnable::run);
         }
         return route != null;
     }
@@ -117,6 +117,9 @@ final class Router {
         if (route.writable && !closed) {
             route.key = key;
             routesByDestination.put(key, route);
+            if (current != null) {
+                current.superseded = true;
+            }
             Route dialedRoute = route.dialedRoute;
             if (dialedRoute != null && routes.remove(dialedRoute)) {
                 withdrawRoute(dialedRoute);
@@ -124,6 +127,18 @@ final class Router {
             }
         }
         return null;
+    }
+
+    /**
+     * Directs sends back to a superseded {@code route} on which a message has arrived, if its successor is gone. The peer
+     * still uses it, and may not accept a new connection.
+     */
+    synchronized void restoreRoute(Route route) {
+        Route current = routesByDestination.get(route.key);
+        if (route.key != null && route.writable && !closed && (current == null || current.peer == null)) {
+            routesByDestination.put(route.key, route);
+            route.superseded = false;
+        }
     }
 
     /** Lists the routes of {@code addresses} on which another process answers routing messages. */

@@ -69,6 +69,7 @@ final class RoutingProtocol {
             rejectDuplicate(route, peer);
             return false;
         }
+        route.remoteIpAddress = remoteIpAddress;
         Route incumbent = router.publishRoute(route, peer);
         if (incumbent != null) {
             resolveConflict(incumbent, route, peer);
@@ -102,7 +103,9 @@ final class RoutingProtocol {
                 router.offerFrame(route, new RoutingMessage.LookupReply(request.address(), ipAddresses).encodeFrame());
             }
         } else if (message instanceof RoutingMessage.LookupReply reply) {
-            context.addressBook.putIpAddresses(reply.address(), reply.ipAddresses().stream());
+            if (!reply.address().equals(context.getSelf().address())) {
+                context.addressBook.putIpAddresses(reply.address(), reply.ipAddresses().stream());
+            }
         } else if (message instanceof RoutingMessage.DialRequest) {
             dialBack(route, peer);
         } else if (message instanceof RoutingMessage.DialReply reply) {
@@ -128,6 +131,28 @@ final class RoutingProtocol {
         List<Route> seedRoutes = router.listEstablishedRoutes(context.settings.seeds());
         seedRoutes.forEach(route -> router.offerFrame(route, new RoutingMessage.LookupRequest(address).encodeFrame()));
         return !seedRoutes.isEmpty();
+    }
+
+    /** Every peer knows this node's address from the handshake, and answers on the same connection. */
+    void sendKeepAlive(Route route) {
+        router.offerFrame(
+                route, new RoutingMessage.LookupRequest(context.getSelf().address()).encodeFrame());
+    }
+
+    /** Closes each connection to a node that answered for a seed's name, once that name resolves elsewhere. */
+    void checkAliases() {
+        for (Route route : router.listEstablishedRoutes(context.settings.seeds())) {
+            if (route.isOutbound()
+                    && !route.target
+                            .address()
+                            .equals(Objects.requireNonNull(route.peer).node().address())) {
+                context.resolver.startLookup(route.target.address()).result().thenAccept(ipAddresses -> {
+                    if (!ipAddresses.contains(route.remoteIpAddress)) {
+                        route.submitAction(Connection::sendGoodbye);
+                    }
+                });
+            }
+        }
     }
 
     /** Called once a second. */

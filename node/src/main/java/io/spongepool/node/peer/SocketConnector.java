@@ -13,13 +13,12 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.node.peer.addressing.Destination;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,6 @@ final class SocketConnector {
     private static final int CONNECT_TIMEOUT_MILLIS = 2500;
 
     private static final int TCP_USER_TIMEOUT_MILLIS = 5000;
-    private static final int RESOLVER_THREAD_COUNT = 4;
 
     final RoutingProtocol routing;
 
@@ -39,8 +37,6 @@ final class SocketConnector {
     private final EventLoopGroup eventLoops;
     private final @Nullable SslContext serverTls;
     private final @Nullable SslContext clientTls;
-    private final ScheduledThreadPoolExecutor resolver = new ScheduledThreadPoolExecutor(
-            RESOLVER_THREAD_COUNT, new DefaultThreadFactory("spongepool-resolver", true));
 
     SocketConnector(
             PeerContext context,
@@ -55,8 +51,6 @@ final class SocketConnector {
         routing = new RoutingProtocol(context, router, this::dialRoute, dispatcher);
         serverTls = credentials == null ? null : credentials.createServerContext();
         clientTls = credentials == null ? null : credentials.createClientContext();
-        resolver.setKeepAliveTime(10, TimeUnit.SECONDS);
-        resolver.allowCoreThreadTimeOut(true);
     }
 
     /** Returns the listening channel, which accepts connections once auto-read is set. */
@@ -104,11 +98,9 @@ final class SocketConnector {
         if (!context.isSeed(address)) {
             return;
         }
-        resolver.execute(() -> {
-            InetSocketAddress target = new InetSocketAddress(
-                    address.substring(0, address.lastIndexOf(':')),
-                    context.settings.bindAddress().getPort());
-            boolean foreign = !target.isUnresolved() && !context.localAddresses.isListeningOn(target);
+        context.resolver.startLookup(address).result().thenAccept(ipAddresses -> {
+            boolean foreign = !context.localAddresses.isListeningOn(new InetSocketAddress(
+                    ipAddresses.get(0), context.settings.bindAddress().getPort()));
             Route route = foreign ? router.createRoute(Destination.createExact(address), null) : null;
             if (route != null) {
                 dialRoute(route, 0);
@@ -135,21 +127,26 @@ final class SocketConnector {
     }
 
     private void connectRoute(Route route, EventLoop eventLoop) {
-        new Dial(
-                        context,
-                        route.target,
-                        createBootstrap(eventLoop),
-                        eventLoop,
-                        () -> routing.sendLookup(route.target.address()),
-                        (channel, target) -> startHandshake((EpollSocketChannel) channel, target, route))
-                .start(resolver)
-                .whenComplete((unused, cause) -> {
-                    if (cause == null) {
-                        route.handshake.complete(null);
-                    } else {
-                        router.failRoute(route, cause);
-                    }
-                });
+        try {
+            new Dial(
+                            context,
+                            route.target,
+                            createBootstrap(eventLoop),
+                            eventLoop,
+                            () -> routing.sendLookup(route.target.address()),
+                            (channel, target) -> startHandshake((EpollSocketChannel) channel, target, route))
+                    .start()
+                    .whenComplete((unused, cause) -> {
+                        if (cause == null) {
+                            route.handshake.complete(null);
+                        } else {
+                            router.failRoute(route, cause);
+                        }
+                    });
+        } catch (UnknownHostException | RuntimeException | Error e) {
+            // The event loop would only log it, and the route would queue frames forever.
+            router.failRoute(route, e);
+        }
     }
 
     private CompletableFuture<Void> startHandshake(EpollSocketChannel channel, Destination target, Route dialedRoute) {
@@ -189,9 +186,5 @@ final class SocketConnector {
                 .setTcpUserTimeout(TCP_USER_TIMEOUT_MILLIS)
                 .setRecvByteBufAllocator(new ReadAllocator(context.receiveLimiter.getTransferBytes()))
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(sliceBytes, sliceBytes + sliceBytes / 4));
-    }
-
-    void close() {
-        resolver.shutdownNow();
     }
 }

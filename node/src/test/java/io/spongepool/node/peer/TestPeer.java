@@ -7,6 +7,7 @@ import io.spongepool.core.message.PeerListener;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.buffer.NodeAllocator;
+import io.spongepool.node.peer.addressing.HostResolver;
 import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.security.Credentials;
 import java.io.IOException;
@@ -39,9 +40,19 @@ final class TestPeer implements PeerListener, AutoCloseable {
 
     TestPeer(String address, PeerSettings settings, Credentials credentials, NodeAllocator allocator)
             throws IOException {
+        this(address, settings, credentials, allocator, new HostResolver());
+    }
+
+    TestPeer(
+            String address,
+            PeerSettings settings,
+            Credentials credentials,
+            NodeAllocator allocator,
+            HostResolver resolver)
+            throws IOException {
         this.settings = settings;
         node = new NodeInfo(address, "machine-" + address, "/rack");
-        network = PeerNetwork.bind(node, settings, credentials, allocator, core);
+        network = PeerNetwork.bind(new PeerContext(node, settings, allocator, resolver), credentials, core);
         network.start(this);
     }
 
