@@ -1,7 +1,6 @@
 package io.spongepool.node;
 
 import io.spongepool.core.disk.DiskSettings;
-import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.local.LocalSettings;
@@ -35,9 +34,9 @@ final class ComponentSettings {
                 createDiskSettings(config).writeBackDelay());
     }
 
-    static PeerSettings createPeerSettings(NodeConfig config) throws ConfigException {
+    static PeerSettings createPeerSettings(NodeConfig config) {
         return new PeerSettings(
-                config.resolvePeerAddress(),
+                config.getPeerBindAddress(),
                 config.getSeeds(),
                 config.find(Settings.NETWORK_THREADS)
                         .orElse(PeerSettings.getDefaultThreadCount(config.getLinkBytesPerSecond())),

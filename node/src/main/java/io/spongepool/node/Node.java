@@ -106,6 +106,7 @@ final class Node {
         AffinityExecutor affinity = new AffinityExecutor(workers);
         PeerNetwork network = registerResource(
                 bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
+        AddressFile addressFile = new AddressFile(memoryDirectory, network.getAddressBook());
         EarlyLeaseRenewer earlyRenewer =
                 new EarlyLeaseRenewer(logSummary, LeaseRenewer.getLeaseMillis(config), network);
 
@@ -162,11 +163,14 @@ final class Node {
 
         PoolLimitController poolLimit =
                 PoolLimitController.start(ComponentSettings.createPoolSettings(config), admin, localMemory, disk, core);
-        network.setConflictHandler((address, ipAddress) -> identity.resolveConflict(address, ipAddress)
-                .ifPresent(self -> {
-                    nodeCore.changeIdentity(self);
-                    network.changeIdentity(self);
-                }));
+        Consumer<NodeInfo> identityChanger = self -> {
+            nodeCore.changeIdentity(self);
+            network.changeIdentity(self);
+        };
+        CompletableFuture.runAsync(() -> identity.updateRack(admin).ifPresent(identityChanger), core)
+                .join();
+        network.setConflictHandler((address, ipAddress) ->
+                identity.resolveConflict(address, ipAddress).ifPresent(identityChanger));
         SelfTest selfTest = new SelfTest(
                 nodeCore.getSpillService(),
                 localMemory,
@@ -183,7 +187,7 @@ final class Node {
         addProblemSource(() -> network.findReachabilityProblem().stream().toList());
         StatusCollector status = new StatusCollector(admin, core, hostStatus::createSnapshot);
         if (config.get(Settings.HTTP_PORT) != 0) {
-            registerResource(StatusServer.start(config.resolveHttpAddress(), status));
+            registerResource(StatusServer.start(config.getHttpBindAddress(), status));
         }
         registerResource(LocalServer.start(
                 localSettings,
@@ -199,6 +203,7 @@ final class Node {
                 List.of(
                         lock::ensureLocked,
                         identity::restoreFile,
+                        addressFile::restoreFile,
                         mounts::restoreFile,
                         markers::restoreFiles,
                         paths::restoreFiles,

@@ -2,9 +2,14 @@ package io.spongepool.node;
 
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.NodeConfig;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.Security;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,21 +20,31 @@ public final class NodeMain {
     /** {@code EX_SOFTWARE} in sysexits.h. */
     private static final int INTERNAL_ERROR_EXIT_CODE = 70;
 
+    private static final Duration LOG_FLUSH_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Short, because the other threads go on meanwhile. */
+    private static final Duration ERROR_FLUSH_TIMEOUT = Duration.ofMillis(500);
+
+    private static final NonBlockingLogStream LOG_STREAM =
+            new NonBlockingLogStream(new FileOutputStream(FileDescriptor.err));
+
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
+        System.setErr(new PrintStream(LOG_STREAM, false, StandardCharsets.UTF_8));
         // By default the JVM would dial a node's previous IP address for 30 s.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> haltAfterError(error));
         try {
             Node node = new Node(
-                    NodeConfig.load(Path.of(arguments.length == 0 ? NodeConfig.DEFAULT_FILE : arguments[0])),
+                    NodeConfig.loadForStart(Path.of(arguments.length == 0 ? NodeConfig.DEFAULT_FILE : arguments[0])),
                     NodeMain::haltAfterError);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndHalt(node), "spongepool-stop"));
             node.announceReady();
         } catch (IOException e) {
             System.err.println("spongepool: " + DisplayText.describeError(e));
+            LOG_STREAM.waitUntilWritten(LOG_FLUSH_TIMEOUT);
             System.exit(1);
         }
         Thread.currentThread().join();
@@ -39,6 +54,7 @@ public final class NodeMain {
     private static void stopAndHalt(Node node) {
         try {
             node.stopGracefully();
+            LOG_STREAM.waitUntilWritten(LOG_FLUSH_TIMEOUT);
             Runtime.getRuntime().halt(0);
         } catch (Exception e) {
             haltAfterError(e);
@@ -49,6 +65,7 @@ public final class NodeMain {
     private static void haltAfterError(Throwable error) {
         try {
             LOG.error("Exiting after an unexpected error", error);
+            LOG_STREAM.waitUntilWritten(ERROR_FLUSH_TIMEOUT);
         } finally {
             Runtime.getRuntime().halt(INTERNAL_ERROR_EXIT_CODE);
         }

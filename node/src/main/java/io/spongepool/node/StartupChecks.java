@@ -31,7 +31,8 @@ final class StartupChecks {
     /** Runs the checks that create nothing, so that a refused start leaves no trace. */
     static void checkMachine(NodeConfig config) throws IOException {
         checkMemoryDirectory(config);
-        checkDiskDirectoriesWithTimeout(config.get(Settings.DISK_DIRECTORIES));
+        checkDiskDirectoriesWithTimeout(
+                config.get(Settings.DISK_DIRECTORIES), config.getLookups().isRestart());
         checkWritable(Settings.NODE_SOCKET, config.get(Settings.NODE_SOCKET).resolveSibling(""));
         Optional<Path> pidFile = config.find(Settings.NODE_PID_FILE);
         if (pidFile.isPresent()) {
@@ -61,11 +62,11 @@ final class StartupChecks {
     }
 
     /** The disk store reports a disk that hangs. */
-    private static void checkDiskDirectoriesWithTimeout(List<Path> directories) throws IOException {
+    private static void checkDiskDirectoriesWithTimeout(List<Path> directories, boolean restart) throws IOException {
         CompletableFuture<Optional<IOException>> failure = CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        checkDiskDirectories(directories);
+                        checkDiskDirectories(directories, restart);
                         return Optional.empty();
                     } catch (IOException e) {
                         return Optional.of(e);
@@ -80,15 +81,20 @@ final class StartupChecks {
         }
     }
 
-    /** One failed disk must not keep a worker down, but a list that has never worked is a configuration error. */
-    private static void checkDiskDirectories(List<Path> directories) throws IOException {
+    /**
+     * Failed disks must not keep a worker down, but a list that has never worked is a configuration error. An unmounted disk
+     * hides its lock file, so a {@code restart} accepts any list.
+     */
+    private static void checkDiskDirectories(List<Path> directories, boolean restart) throws IOException {
         List<Path> writableDirectories =
                 directories.stream().filter(StartupChecks::isWritable).toList();
         if (directories.isEmpty()) {
             LOG.warn(
                     "{} is empty, so this node keeps no chunks and its tasks spill only to other nodes",
                     Settings.DISK_DIRECTORIES);
-        } else if (writableDirectories.isEmpty() && directories.stream().noneMatch(DirectoryLock::hasLockFile)) {
+        } else if (!restart
+                && writableDirectories.isEmpty()
+                && directories.stream().noneMatch(DirectoryLock::hasLockFile)) {
             checkWritable(Settings.DISK_DIRECTORIES, directories.get(0));
         }
         for (Path directory : writableDirectories) {

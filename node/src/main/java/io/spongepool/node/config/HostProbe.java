@@ -24,12 +24,10 @@ final class HostProbe {
         return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).get(0);
     }
 
-    /** Returns the local address of the route to {@code host:port}. Connecting a datagram socket sends nothing. */
-    static Optional<InetAddress> findSourceAddress(String address) {
-        int separatorIndex = address.lastIndexOf(':');
+    /** Returns the local address of the route to {@code target}. Connecting a datagram socket sends nothing. */
+    static Optional<InetAddress> findSourceAddress(InetSocketAddress target) {
         try (DatagramSocket socket = new DatagramSocket()) {
-            socket.connect(new InetSocketAddress(
-                    address.substring(0, separatorIndex), Integer.parseInt(address.substring(separatorIndex + 1))));
+            socket.connect(target);
             return Optional.of(socket.getLocalAddress());
         } catch (IOException e) {
             return Optional.empty();

@@ -5,9 +5,7 @@ import static io.spongepool.node.config.Settings.CORE_DEFAULTS;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.message.NodeInfo;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +28,7 @@ public final class NodeConfig implements CoreSettings {
 
     private final Path file;
     private final Map<String, String> values;
+    private final HostLookups lookups;
     private final HostIdentity host;
 
     // Parsed once, because the state machines read them for every chunk.
@@ -51,7 +50,8 @@ public final class NodeConfig implements CoreSettings {
     private final Duration reportInterval;
     private final Duration detachedSessionTimeout;
 
-    private NodeConfig(Path file, Map<String, String> values, boolean probeHost) throws IOException {
+    private NodeConfig(Path file, Map<String, String> values, boolean probeHost, boolean previousLookupsUsed)
+            throws IOException {
         this.file = file.toAbsolutePath();
         this.values = values;
         chunkBytes = get(Settings.CHUNK_SIZE).intValue();
@@ -74,6 +74,7 @@ public final class NodeConfig implements CoreSettings {
         reportInterval = get(Settings.CLUSTER_REPORT_INTERVAL);
         detachedSessionTimeout = get(Settings.SESSION_DETACHED_TIMEOUT);
         checkConsistency();
+        lookups = new HostLookups(get(Settings.MEMORY_DIRECTORY), previousLookupsUsed);
         host = probeHost ? HostIdentity.probeHost(this) : HostIdentity.UNKNOWN;
         linkBytesPerSecond = Math.min(
                 host.linkBytesPerSecond(),
@@ -82,12 +83,17 @@ public final class NodeConfig implements CoreSettings {
 
     /** Reads {@code file}, resolves the host name and runs the topology script. */
     public static NodeConfig load(Path file) throws IOException {
-        return new NodeConfig(file, ConfigFile.readValues(file), true);
+        return new NodeConfig(file, ConfigFile.readValues(file), true, false);
+    }
+
+    /** Like {@link #load}, but a lookup that fails gives way to the result of the node's previous process. */
+    public static NodeConfig loadForStart(Path file) throws IOException {
+        return new NodeConfig(file, ConfigFile.readValues(file), true, true);
     }
 
     /** Runs the checks of {@link #load} that do not depend on the machine, on the future content of {@code file}. */
     public static void validateText(Path file, String text) throws IOException {
-        var unused = new NodeConfig(file, ConfigFile.parseValues(file.toString(), text), false);
+        var unused = new NodeConfig(file, ConfigFile.parseValues(file.toString(), text), false, false);
     }
 
     /** Returns the value of a setting, or nothing if it is {@code auto} or {@code none}. */
@@ -108,6 +114,10 @@ public final class NodeConfig implements CoreSettings {
         return find(setting).orElse(Long.MAX_VALUE);
     }
 
+    public HostLookups getLookups() {
+        return lookups;
+    }
+
     public NodeInfo getNodeInfo() {
         return host.nodeInfo();
     }
@@ -125,18 +135,12 @@ public final class NodeConfig implements CoreSettings {
         return find(Settings.TLS_DIRECTORY).orElse(file.resolveSibling("tls"));
     }
 
-    public InetSocketAddress resolvePeerAddress() throws ConfigException {
-        String name =
-                find(Settings.NETWORK_BIND).or(() -> find(Settings.NODE_HOST)).orElse("0.0.0.0");
-        InetAddress address = resolveHost(Settings.NETWORK_BIND, name);
-        // Other machines resolve this machine's name to another address than its own /etc/hosts does.
-        return address.isLoopbackAddress() && !HostIdentity.isLoopbackName(name)
-                ? new InetSocketAddress(get(Settings.NODE_PORT))
-                : new InetSocketAddress(address, get(Settings.NODE_PORT));
+    public InetSocketAddress getPeerBindAddress() {
+        return host.peerBindAddress();
     }
 
-    public InetSocketAddress resolveHttpAddress() throws ConfigException {
-        return new InetSocketAddress(resolveHost(Settings.HTTP_BIND, get(Settings.HTTP_BIND)), get(Settings.HTTP_PORT));
+    public InetSocketAddress getHttpBindAddress() {
+        return host.httpBindAddress();
     }
 
     @Override
@@ -270,14 +274,6 @@ public final class NodeConfig implements CoreSettings {
         return bytes;
     }
 
-    InetAddress resolveHost(Setting<String> setting, String name) throws ConfigException {
-        try {
-            return InetAddress.getByName(name);
-        } catch (UnknownHostException e) {
-            throw new ConfigException(file + ": " + setting + ": cannot resolve '" + name + "'", e);
-        }
-    }
-
     private void checkConsistency() throws ConfigException {
         checkSetting(Integer.bitCount(chunkBytes) == 1, Settings.CHUNK_SIZE, chunkBytes + " is not a power of two");
         checkSetting(
@@ -302,7 +298,11 @@ public final class NodeConfig implements CoreSettings {
 
     void checkSetting(boolean condition, Setting<?> setting, String message) throws ConfigException {
         if (!condition) {
-            throw new ConfigException(file + ": " + setting + ": " + message);
+            throw createSettingError(setting, message);
         }
+    }
+
+    ConfigException createSettingError(Setting<?> setting, String message) {
+        return new ConfigException(file + ": " + setting + ": " + message);
     }
 }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /** Exclusive use of one directory. The kernel releases the lock when the process ends. Thread-safe. */
 public final class DirectoryLock implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryLock.class);
-    private static final String FILE_NAME = "node.lock";
+    public static final String FILE_NAME = "node.lock";
 
     private record LockedFile(NativeFile file, Object fileKey) {}
 

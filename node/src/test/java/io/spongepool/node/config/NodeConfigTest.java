@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spongepool.core.api.CoreSettings;
 import java.io.IOException;
 import java.lang.reflect.Method;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -107,7 +108,9 @@ final class NodeConfigTest {
 
     @Test
     void findsTheLocalAddressOfARoute() {
-        assertThat(HostProbe.findSourceAddress("127.0.0.9:7420").orElseThrow().getHostAddress())
+        assertThat(HostProbe.findSourceAddress(new InetSocketAddress("127.0.0.9", 7420))
+                        .orElseThrow()
+                        .getHostAddress())
                 .isEqualTo("127.0.0.1");
     }
 

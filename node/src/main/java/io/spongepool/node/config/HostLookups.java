@@ -1,0 +1,172 @@
+package io.spongepool.node.config;
+
+import io.spongepool.node.storage.DirectoryLock;
+import io.spongepool.node.storage.StateFile;
+import io.spongepool.node.storage.ThreadPools;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Queries the services that a start needs, and keeps the results in the file {@code lookups}. A restart must end before the
+ * node's leases do, so it replaces a failed or slow query with the previous result.
+ */
+public final class HostLookups {
+    /** What answers a query. After one timeout, a start waits only briefly for that service. */
+    enum Service {
+        ADDRESS,
+        USER,
+        TOPOLOGY
+    }
+
+    /** Blocks for as long as the service takes. */
+    interface Query {
+        String fetchResult() throws ConfigException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(HostLookups.class);
+    private static final String FILE_NAME = "lookups";
+    private static final String RACK_KEY = "rack";
+
+    /** The stored result of a query that has never succeeded. */
+    private static final String NO_RESULT = "";
+
+    private static final int KNOWN_QUERY_TIMEOUT_SECONDS = 2;
+
+    /** Lets the resolver try its second name server, after 5 s. */
+    private static final int NEW_QUERY_TIMEOUT_SECONDS = 7;
+
+    /** Enough for an answer from /etc/hosts or /etc/passwd. */
+    private static final long LOCAL_ANSWER_TIMEOUT_MILLIS = 200;
+
+    private final Path path;
+    private final StateFile file;
+    private final boolean restart;
+    private final Map<String, String> previousResults;
+
+    /** Whether the previous process wrote the file. An earlier release does not, nor does a node on a full tmpfs. */
+    private final boolean fileCurrent;
+
+    private final Map<String, String> results = new ConcurrentHashMap<>();
+    private final Set<Service> unresponsiveServices = EnumSet.noneOf(Service.class);
+    private boolean fileTouched;
+
+    /** Without {@code previousResultsUsed}, every query is treated as at a first start. */
+    HostLookups(Path memoryDirectory, boolean previousResultsUsed) {
+        path = memoryDirectory.resolve(FILE_NAME);
+        file = new StateFile(path);
+        restart = previousResultsUsed && DirectoryLock.hasLockFile(memoryDirectory);
+        Optional<Map<String, String>> entries = restart ? file.readEntries() : Optional.empty();
+        previousResults = entries.orElse(Map.of());
+        // Every release rewrites the lock file at its start.
+        fileCurrent = entries.isPresent()
+                && path.toFile().lastModified()
+                        >= memoryDirectory
+                                .resolve(DirectoryLock.FILE_NAME)
+                                .toFile()
+                                .lastModified();
+    }
+
+    /** Returns whether another process has used the memory directory, so that tasks may depend on this start. */
+    public boolean isRestart() {
+        return restart;
+    }
+
+    /** Returns the rack that the previous process advertised, if that is known. */
+    public Optional<String> findPreviousRack() {
+        return Optional.ofNullable(fileCurrent ? previousResults.get(RACK_KEY) : null);
+    }
+
+    /** Writes the results and the advertised {@code rack}, if the tmpfs has room. Call it while holding the lock. */
+    public synchronized void storeResults(String rack) {
+        results.put(RACK_KEY, rack);
+        if (file.writeEntries(results) && !fileTouched) {
+            try {
+                Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
+                fileTouched = true;
+            } catch (IOException e) {
+                LOG.debug("Cannot set the modification time of {}", path, e);
+            }
+        }
+    }
+
+    /**
+     * Runs a query that a setting requires. Returns nothing if it fails at a restart and no result was stored.
+     *
+     * @throws ConfigException if it fails at a first start, or for an {@code argument} that the previous process did not have
+     */
+    Optional<String> runRequiredQuery(Service service, String argument, Query query) throws ConfigException {
+        String key = createKey(service, argument);
+        boolean newSetting = !restart || (fileCurrent && !previousResults.containsKey(key));
+        if (newSetting && results.getOrDefault(key, NO_RESULT).equals(NO_RESULT)) {
+            results.put(key, query.fetchResult());
+        }
+        return runQuery(service, key, query, true);
+    }
+
+    /** Runs a query without which the node works too. */
+    Optional<String> runOptionalQuery(Service service, String argument, Query query) {
+        return runQuery(service, createKey(service, argument), query, false);
+    }
+
+    private Optional<String> runQuery(Service service, String key, Query query, boolean required) {
+        String result = results.get(key);
+        if (result == null) {
+            try {
+                result = fetchWithTimeout(service, key, query);
+            } catch (ConfigException e) {
+                result = previousResults.getOrDefault(key, NO_RESULT);
+                if (!result.equals(NO_RESULT)) {
+                    LOG.warn("{}; using the previous result, {}", e.getMessage(), result);
+                } else if (required) {
+                    LOG.warn("{}; the node runs without the result until its next restart", e.getMessage());
+                }
+            }
+            results.put(key, result);
+        }
+        return result.equals(NO_RESULT) ? Optional.empty() : Optional.of(result);
+    }
+
+    private String fetchWithTimeout(Service service, String key, Query query) throws ConfigException {
+        int timeoutSeconds = previousResults.containsKey(key) ? KNOWN_QUERY_TIMEOUT_SECONDS : NEW_QUERY_TIMEOUT_SECONDS;
+        long timeoutMillis = unresponsiveServices.contains(service)
+                ? LOCAL_ANSWER_TIMEOUT_MILLIS
+                : TimeUnit.SECONDS.toMillis(timeoutSeconds);
+        ExecutorService executor = ThreadPools.createPool("spongepool-lookup", 1);
+        try {
+            return executor.submit(query::fetchResult).get(timeoutMillis, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof ConfigException cause) {
+                throw cause;
+            }
+            throw new IllegalStateException("The lookup of " + key + " failed", e);
+        } catch (TimeoutException e) {
+            unresponsiveServices.add(service);
+            throw new ConfigException("The lookup of " + key + " has no result after " + timeoutMillis + " ms", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ConfigException("The lookup of " + key + " was interrupted", e);
+        } finally {
+            // The interrupt ends a script.
+            executor.shutdownNow();
+        }
+    }
+
+    private static String createKey(Service service, String argument) {
+        return service.name().toLowerCase(Locale.ROOT) + " " + argument;
+    }
+}
