@@ -10,6 +10,7 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Problems;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.holder.Holder;
+import io.spongepool.core.holder.OwnerAddresses;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.membership.SilentMemberTable;
 import io.spongepool.core.membership.Tracker;
@@ -100,6 +101,10 @@ public final class NodeCore {
 
     public SilentMemberTable getSilentMembers() {
         return tracker.getSilentMembers();
+    }
+
+    public OwnerAddresses getOwnerAddresses() {
+        return holder.getOwnerAddresses();
     }
 
     public PeerListener getPeerListener() {

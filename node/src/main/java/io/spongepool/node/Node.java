@@ -144,6 +144,7 @@ final class Node {
                         new NativeChunkCodec(allocator, workers, affinity, core),
                         new ProcfsProcessMonitor(),
                         new OperatorLog()));
+        LeaseOwnerFile ownerFile = new LeaseOwnerFile(memoryDirectory, nodeCore.getOwnerAddresses());
         admin = nodeCore.getAdminService();
         nodeCore.setBuild(BuildInfo.readBuild());
         List<Path> allDirectories = Stream.concat(Stream.of(memoryDirectory), diskDirectories.stream())
@@ -204,6 +205,7 @@ final class Node {
                         lock::ensureLocked,
                         identity::restoreFile,
                         addressFile::restoreFile,
+                        ownerFile::restoreFile,
                         mounts::restoreFile,
                         markers::restoreFiles,
                         paths::restoreFiles,

@@ -45,6 +45,10 @@ public final class Holder {
         return reclaimer;
     }
 
+    public OwnerAddresses getOwnerAddresses() {
+        return leases.ownerAddresses;
+    }
+
     public Load getLoad() {
         return admission.getLoad();
     }

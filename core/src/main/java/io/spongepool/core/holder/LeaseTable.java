@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The leases of all owners: renewal, reconciliation, expiry and recovery. */
 final class LeaseTable {
-    /** Above the longest renewal interval, 5 s. */
+    /** Above the renewal interval of every release, which is at most 5 s. */
     private static final long MAX_REMINDER_DELAY_NANOS = 8 * Durations.SECOND;
 
     private static final long REMINDER_INTERVAL_NANOS = Durations.SECOND;
@@ -32,6 +32,8 @@ final class LeaseTable {
      * reaches these sequence numbers, so earlier releases ignore the record, and the log needs no new version.
      */
     private static final long DURATION_SEQUENCE_BASE = Long.MAX_VALUE - Integer.MAX_VALUE;
+
+    final OwnerAddresses ownerAddresses = new OwnerAddresses();
 
     private final NodeContext context;
     private final HeldCopyStore store;
@@ -67,10 +69,11 @@ final class LeaseTable {
     Lease renewLease(NodeInfo owner, long ownerId, int leaseMillis) {
         context.ticker.markActive();
         Lease lease = leases.computeIfAbsent(ownerId, Lease::new);
+        if (!owner.equals(lease.owner)) {
+            ownerAddresses.putAddress(ownerId, owner.address());
+        }
         lease.owner = owner;
-        long durationNanos = leaseMillis * Durations.MILLISECOND;
-        lease.expiryNanos = context.getRunningNanos() + durationNanos;
-        lease.reminderNanos = context.getRunningNanos() + Math.min(MAX_REMINDER_DELAY_NANOS, durationNanos / 3);
+        extendLease(lease, leaseMillis * Durations.MILLISECOND);
         if (leaseMillis > 0
                 && leaseMillis != lease.loggedMillis
                 && context.environment.metadataLog().canGrow()) {
@@ -78,6 +81,11 @@ final class LeaseTable {
             context.appendRecord(createDurationRecord(lease));
         }
         return lease;
+    }
+
+    private void extendLease(Lease lease, long durationNanos) {
+        lease.expiryNanos = context.getRunningNanos() + durationNanos;
+        lease.reminderNanos = context.getRunningNanos() + Math.min(MAX_REMINDER_DELAY_NANOS, durationNanos / 3);
     }
 
     /** Renews a lease and compares digests. The owner, not the holder, decides what a difference means. */
@@ -139,6 +147,7 @@ final class LeaseTable {
                 continue;
             }
             iterator.remove();
+            ownerAddresses.removeAddress(lease.ownerId);
             if (!lease.copies.isEmpty()) {
                 context.metrics.increment(Metric.EXPIRED_LEASES_TOTAL);
                 String owner = lease.owner == null ? Long.toHexString(lease.ownerId) : lease.owner.address();
@@ -155,9 +164,10 @@ final class LeaseTable {
      * this side, and does not extend the lease.
      */
     private void remindOwnerIfOverdue(Lease lease) {
-        if (lease.owner != null && !lease.copies.isEmpty() && lease.reminderNanos <= context.getRunningNanos()) {
+        String address = ownerAddresses.findAddress(lease.ownerId);
+        if (address != null && !lease.copies.isEmpty() && lease.reminderNanos <= context.getRunningNanos()) {
             lease.reminderNanos = context.getRunningNanos() + REMINDER_INTERVAL_NANOS;
-            context.send(lease.owner, new PeerMessage.Evict(lease.ownerId, List.of()));
+            context.environment.network().send(address, new PeerMessage.Evict(lease.ownerId, List.of()));
         }
     }
 
@@ -182,11 +192,12 @@ final class LeaseTable {
     }
 
     void finishRecovery() {
+        ownerAddresses.retainOwners(leases.keySet());
         for (Lease lease : leases.values()) {
             long durationNanos = lease.loggedMillis > 0
                     ? lease.loggedMillis * Durations.MILLISECOND
                     : context.settings.getLeaseDuration().toNanos();
-            lease.expiryNanos = context.getRunningNanos() + durationNanos;
+            extendLease(lease, durationNanos);
             lease.copies.values().removeIf(copy -> !store.restore(copy));
         }
     }

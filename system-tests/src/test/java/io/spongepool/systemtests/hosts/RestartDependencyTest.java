@@ -61,7 +61,7 @@ class RestartDependencyTest {
         }
     }
 
-    /** With the address file, the holders are down during the owner's start, and so cannot dial it. */
+    /** The owner dials the stored IP addresses, or without them the holders dial it. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void restartedOwnerReachesHoldersWithoutNamesOrSeed(boolean stateFilesKept) throws Exception {
@@ -72,12 +72,35 @@ class RestartDependencyTest {
             owner.stop();
             cluster.getNode(0).kill();
             if (stateFilesKept) {
-                cluster.getNode(1).restart();
-                cluster.getNode(2).restart();
+                for (LocalNode holder : cluster.getNodes().subList(1, OWNER_INDEX)) {
+                    holder.kill();
+                    Files.deleteIfExists(holder.getMemoryDirectory().resolve("owners"));
+                    holder.start();
+                }
             } else {
                 deleteStateFiles(owner);
             }
             owner.start();
+
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    /** No tracker can name the new addresses, so the holders must contact the owner. */
+    @Test
+    void keepsChunksAfterPortsChangeWithoutSeed() throws Exception {
+        try (LocalCluster cluster = createNamedHosts().start();
+                SpillSession session = Tasks.openSession(cluster.getNode(OWNER_INDEX))) {
+            SpillFile file = writeRemoteFile(cluster, session);
+            cluster.getNode(0).kill();
+            for (LocalNode holder : cluster.getNodes().subList(1, OWNER_INDEX)) {
+                holder.stop();
+                Files.writeString(
+                        holder.getConfigFile(),
+                        Files.readString(holder.getConfigFile()).replace("node.port=7420", "node.port=7400"));
+                holder.start();
+                assertThat(holder.getPort()).isEqualTo(7400);
+            }
 
             verifyFile(file, 1, FILE_BYTES);
         }
@@ -164,7 +187,7 @@ class RestartDependencyTest {
 
     /** Leaves the memory directory as release 0.2.0 does, or a node on a full tmpfs. */
     private static void deleteStateFiles(LocalNode node) throws IOException {
-        for (String name : List.of("node.host", "lookups", "addresses")) {
+        for (String name : List.of("node.host", "lookups", "addresses", "owners")) {
             Files.deleteIfExists(node.getMemoryDirectory().resolve(name));
         }
     }
