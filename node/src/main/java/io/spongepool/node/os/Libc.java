@@ -36,6 +36,8 @@ final class Libc {
 
     static native int geteuid();
 
+    static native int kill(int processId, int signal);
+
     static native int umask(int mask);
 
     static native long getxattr(String path, String name, long value, long size);

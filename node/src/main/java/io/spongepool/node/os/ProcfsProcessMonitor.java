@@ -1,5 +1,6 @@
 package io.spongepool.node.os;
 
+import com.sun.jna.Native;
 import io.spongepool.core.port.ProcessMonitor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,8 @@ public final class ProcfsProcessMonitor implements ProcessMonitor {
 
     private static final int THREAD_COUNT_INDEX = 17;
     private static final int START_TIME_INDEX = 19;
+
+    private static final int ESRCH = 3;
 
     /** Returns the start time of a live process in clock ticks, or -1 if it has ended or is not visible. */
     public static long readStartTime(long processId) throws IOException {
@@ -35,9 +38,16 @@ public final class ProcfsProcessMonitor implements ProcessMonitor {
     @Override
     public boolean isAlive(long processId, long startTime) {
         try {
-            return readStartTime(processId) == startTime;
+            return readStartTime(processId) == startTime || isHidden(processId);
         } catch (IOException e) {
             return true; // A lack of descriptors must not cost a task its files.
         }
+    }
+
+    @Override
+    public boolean isHidden(long processId) {
+        // Signal 0 is not delivered. With hidepid=1 the directory exists, and with hidepid=2 it does not.
+        return !Files.isReadable(Path.of("/proc", Long.toString(processId), "stat"))
+                && (Libc.kill(Math.toIntExact(processId), 0) == 0 || Native.getLastError() != ESRCH);
     }
 }

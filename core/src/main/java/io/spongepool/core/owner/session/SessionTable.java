@@ -7,6 +7,7 @@ import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.port.ProcessMonitor;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.SessionId;
 import java.util.ArrayList;
@@ -142,11 +143,14 @@ public final class SessionTable {
 
     private boolean isDead(Session session) {
         SessionDescriptor descriptor = session.getDescriptor();
-        if (descriptor.processId() != 0) {
-            return !context.environment.processMonitor().isAlive(descriptor.processId(), descriptor.processStartTime());
+        ProcessMonitor monitor = context.environment.processMonitor();
+        long processId = descriptor.processId();
+        if (processId != 0 && !monitor.isAlive(processId, descriptor.processStartTime())) {
+            return true;
         }
         return !session.isAttached()
                 && context.getRunningNanos() - session.getDetachNanos()
-                        > context.settings.getDetachedSessionTimeout().toNanos();
+                        > context.settings.getDetachedSessionTimeout().toNanos()
+                && (processId == 0 || monitor.isHidden(processId));
     }
 }
