@@ -39,6 +39,12 @@
       <scope>test</scope>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm</artifactId>
+      <version>9.11.1</version>
+      <scope>test</scope>
+    </dependency>
     <!-- These only order the build: a test runs them through bin/spongepool. -->
     <dependency>
       <groupId>io.spongepool</groupId>

@@ -7,7 +7,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Queries and controls the local node. Any user may query it. The other methods throw {@link
@@ -20,6 +19,8 @@ public final class AdminClient implements Closeable {
     private static final int REPLY_TIMEOUT_MILLIS = 30_000;
 
     private final NodeConnection connection;
+    private final RequestFailure closedFailure =
+            new RequestFailure(ErrorCode.INVALID_REQUEST, "The admin client is closed");
 
     private AdminClient(NodeConnection connection) {
         this.connection = connection;
@@ -31,11 +32,13 @@ public final class AdminClient implements Closeable {
      * @throws NodeUnavailableException at once if no node listens, or after 5 seconds if it does not answer
      */
     public static AdminClient open(Path socket) throws IOException {
-        AdminClient client = new AdminClient(new NodeConnection(socket, new ReentrantLock()));
-        client.connection.start();
+        ConnectionResources resources = new ConnectionResources(null);
+        AdminClient client = new AdminClient(new NodeConnection(socket, new HeapSafeLock(), resources));
+        resources.reserve();
+        client.connection.start(null);
         try {
             client.sendRequest(new Request(MessageType.PING));
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | Error e) {
             client.close();
             throw e;
         }
@@ -95,7 +98,7 @@ public final class AdminClient implements Closeable {
     public void close() throws IOException {
         connection.lock.lock();
         try {
-            connection.terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, "The admin client is closed"));
+            connection.terminate(closedFailure);
         } finally {
             connection.lock.unlock();
         }

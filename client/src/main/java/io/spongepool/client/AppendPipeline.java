@@ -11,8 +11,7 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** Fills one file's buffers with checksummed blocks and sends them as appends. Hold the stream's lock for every call. */
-final class AppendPipeline extends BufferHolder {
-
+final class AppendPipeline extends BufferHolder implements Runnable {
     private static final int UNCONFIRMED_SHARE_DIVISOR = 16;
     private static final int MIN_SOURCE_CRC_BYTES = 512;
 
@@ -97,16 +96,27 @@ final class AppendPipeline extends BufferHolder {
         return appends.getFailure() == null;
     }
 
-    /** Makes all later calls fail, because an earlier one has thrown {@code cause}. */
+    /** Makes all later calls fail, because one has thrown {@code cause}, and ends the file at its acknowledged length. */
     void recordFailure(Throwable cause) {
         writeFailure = writeFailure == null ? cause : writeFailure;
+        memory.lock.lock();
+        try {
+            file.endOffset.set(appends.freezeAcknowledgedOffset());
+            appends.discardRefusedBytes();
+            if (buffer != null) {
+                buffer.release();
+            }
+            clearBuffer();
+        } finally {
+            memory.lock.unlock();
+        }
     }
 
     /** Throws if a write has failed. After a refusal, changes to the overflow stream if there is one. */
     void checkWritable() throws IOException {
         file.checkUsable();
         RequestFailure failure = appends.getFailure();
-        if (failure != null && !overflowing) {
+        if (failure != null && !overflowing && (writeFailure == null || !appends.hasRefusedBytes())) {
             flushBuffer(0);
             file.endOffset.set(appends.getAcknowledgedOffset());
             if (!appends.hasRefusedBytes()) {
@@ -128,21 +138,24 @@ final class AppendPipeline extends BufferHolder {
 
     /** Seals the file. After a failure, seals it at its acknowledged length, and throws. */
     void sealFile() throws IOException {
-        boolean whole = false;
+        boolean sealed = false;
         try {
             file.checkUsable();
             if (!sealInBackground()) {
-                flushBuffer(FrameHeader.SEAL);
-                if (appends.getFailure() != null) {
+                if (writeFailure == null) {
+                    flushBuffer(FrameHeader.SEAL);
+                }
+                if (writeFailure != null || appends.getFailure() != null) {
                     appends.sealAcknowledgedBytes();
                 }
+                sealed = true;
                 checkWritable();
             }
-            whole = true;
+        } catch (IOException | RuntimeException | Error e) {
+            recordFailure(e);
+            file.unsealedAppends = sealed ? null : appends;
+            throw e;
         } finally {
-            if (!whole) {
-                file.endOffset.set(appends.getAcknowledgedOffset());
-            }
             file.finishWriting();
             releaseResources();
         }
@@ -155,10 +168,11 @@ final class AppendPipeline extends BufferHolder {
 
     /**
      * Refused bytes go to the overflow stream on a thread of the session. That stream may block, and an interrupt of the caller,
-     * which may belong to another task, could close it.
+     * which may belong to another task, could close it. Only at the thread limit does the caller write them.
      */
     @Override
     void evictBuffers() {
+        boolean threadless = false;
         memory.lock.lock();
         try {
             submitBuffer(0);
@@ -167,17 +181,22 @@ final class AppendPipeline extends BufferHolder {
                 appends.discardRefusedBytes();
             } else if (appends.getRefusedBytes() > 0 && !overflowScheduled) {
                 overflowScheduled = true;
-                session.executeInBackground(this::moveRefusedBytes);
+                threadless = !session.tryExecuteInBackground(this);
             }
         } finally {
             memory.lock.unlock();
         }
+        if (threadless) {
+            run();
+        }
     }
 
-    private void moveRefusedBytes() {
+    /** Moves the refused bytes to the overflow stream. */
+    @Override
+    public void run() {
         streamLock.lock();
         try {
-            if (!overflowing && file.isUsable()) {
+            if (!overflowing && writeFailure == null && file.isUsable()) {
                 moveToOverflow();
             }
         } finally {
@@ -255,7 +274,12 @@ final class AppendPipeline extends BufferHolder {
                 return false;
             }
             file.setUnconfirmedBytes(length);
-            submitBuffer(FrameHeader.SEAL);
+            try {
+                submitBuffer(FrameHeader.SEAL);
+            } catch (OutOfMemoryError e) {
+                file.setUnconfirmedBytes(0);
+                throw e;
+            }
             connection.sendBatch();
             return true;
         } finally {
@@ -274,23 +298,26 @@ final class AppendPipeline extends BufferHolder {
         }
     }
 
-    /** Queues the buffered bytes, if any, and gives up the buffer. Hold the memory's lock. */
+    /** Queues the buffered bytes, if any, and gives up the buffer. An OutOfMemoryError changes nothing. Hold the memory's lock. */
     private void submitBuffer(int flags) {
         int length = view.position();
         int checksum = updateChecksum();
-        TransferBuffer bytes = buffer;
+        if (buffer != null && (length == 0 || !file.isUsable())) {
+            buffer.release();
+            clearBuffer();
+        }
+        // An empty file needs nothing from the node.
+        if (buffer != null || (flags != 0 && bufferOffset > 0 && file.isUsable())) {
+            appends.submitAppend(bufferOffset, buffer, length, flags, checksum);
+            bufferOffset += length;
+        }
+        clearBuffer();
+    }
+
+    private void clearBuffer() {
         buffer = null;
         view = NO_BYTES;
         uncheckedIndex = 0;
-        if (bytes != null && (length == 0 || !file.isUsable())) {
-            bytes.release();
-            bytes = null;
-        }
-        // An empty file needs nothing from the node.
-        if (bytes != null || (flags != 0 && bufferOffset > 0 && file.isUsable())) {
-            appends.submitAppend(bufferOffset, bytes, length, flags, checksum);
-            bufferOffset += length;
-        }
     }
 
     private void moveToOverflow() {

@@ -24,6 +24,8 @@ final class BackgroundTruncation extends Thread {
                 new BackgroundTruncation(segment).start();
                 started = true;
             }
+        } catch (OutOfMemoryError e) {
+            // At the thread limit, the task does the work.
         } finally {
             THREAD_COUNT.addAndGet(started ? 0 : -1);
         }

@@ -10,7 +10,7 @@ import java.util.concurrent.locks.ReentrantLock;
 abstract class BufferHolder {
     static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
-    final ReentrantLock streamLock = new ReentrantLock();
+    final ReentrantLock streamLock = new HeapSafeLock();
     final NodeFile file;
     final NodeSession session;
     final NodeConnection connection;

@@ -1,6 +1,14 @@
 package io.spongepool.client;
 
-/** Loads the classes of a first write and read while a new JVM opens its first session. Each takes half a millisecond. */
+import io.spongepool.protocol.ErrorCode;
+import io.spongepool.protocol.GrantRequest;
+import io.spongepool.protocol.MessageType;
+import io.spongepool.protocol.TierBytes;
+
+/**
+ * Loads the classes of a first write and read while a new JVM opens its first session. Each takes half a millisecond.
+ * It also initializes those that would otherwise be first used under a full heap: a failed initialization is permanent.
+ */
 final class ClassPreloader extends Thread {
     private ClassPreloader() {
         super("spongepool-preload");
@@ -8,7 +16,24 @@ final class ClassPreloader extends Thread {
     }
 
     static void startLoading() {
-        new ClassPreloader().start();
+        try {
+            new ClassPreloader().start();
+        } catch (OutOfMemoryError e) {
+            // At the thread limit, the task loads the classes itself.
+        }
+    }
+
+    /** Initializes the classes with static state that a connection may need at any later time. */
+    static void initializeConnectionClasses() {
+        initializeClass(ErrorCode.class);
+        initializeClass(MessageType.class);
+        initializeClass(GrantRequest.class);
+        initializeClass(TierBytes.class);
+        initializeClass(Request.class);
+        initializeClass(RequestFailure.class);
+        initializeClass(BufferHolder.class);
+        initializeClass(DeferredCloser.class);
+        initializeClass(DirectMemory.class);
     }
 
     @Override
@@ -22,12 +47,17 @@ final class ClassPreloader extends Thread {
             initializeClass(LocalExtent.class);
             initializeClass(SpillInputStream.class);
             initializeClass(LocalReader.class);
-        } catch (ClassNotFoundException | LinkageError e) {
+            initializeClass(BackgroundTruncation.class);
+        } catch (LinkageError | OutOfMemoryError e) {
             // The task's own first use of the class reports it.
         }
     }
 
-    private static void initializeClass(Class<?> type) throws ClassNotFoundException {
-        Class.forName(type.getName());
+    private static void initializeClass(Class<?> type) {
+        try {
+            Class.forName(type.getName());
+        } catch (ClassNotFoundException e) {
+            throw new LinkageError("Cannot find the loaded " + type, e);
+        }
     }
 }

@@ -35,7 +35,7 @@ final class ClientMemory {
 
     private static @Nullable ClientMemory instance;
 
-    final ReentrantLock lock = new ReentrantLock();
+    final ReentrantLock lock = new HeapSafeLock();
     final int limitBytes;
 
     /** The capacity of the buffers of unanswered appends, and of all buffers of reads. */
@@ -52,7 +52,7 @@ final class ClientMemory {
     int unmappedSegmentCount;
 
     private final SegmentPool privatePool = new SegmentPool(this);
-    private final List<Segment> segments = new ArrayList<>();
+    private final List<Segment> segments;
     private final List<BufferHolder> holders = new ArrayList<>();
     private final Random random = new Random();
     private int reservedSegmentCount;
@@ -61,6 +61,9 @@ final class ClientMemory {
     ClientMemory(int limitMib) {
         limitBytes = limitMib << 20;
         maxPrivateSegmentCount = limitMib;
+        // With this capacity, addSegment does not allocate.
+        segments = new ArrayList<>(limitMib);
+        privatePool.segments.ensureCapacity(limitMib);
     }
 
     static synchronized ClientMemory getInstance() {
@@ -100,9 +103,9 @@ final class ClientMemory {
     /** Counts {@code holder} as a stream in use. Idempotent. */
     void addHolder(BufferHolder holder) {
         if (holder.holderIndex < 0) {
-            holder.holderIndex = holders.size();
-            holders.add(holder);
             holder.file.holders.add(holder);
+            holders.add(holder);
+            holder.holderIndex = holders.size() - 1;
         }
     }
 
@@ -114,8 +117,8 @@ final class ClientMemory {
                 last.holderIndex = holder.holderIndex;
             }
             holder.holderIndex = -1;
-            holder.file.holders.remove(holder);
         }
+        holder.file.holders.remove(holder);
     }
 
     List<BufferHolder> listHolders(NodeSession session) {
@@ -219,6 +222,31 @@ final class ClientMemory {
                 && evictHolder(holder);
     }
 
+    /**
+     * Returns one private segment to the JVM for good, now or when its requests are complete, or returns false if at most
+     * one exists. Call it without the lock.
+     */
+    boolean shrinkPrivatePool() {
+        lock.lock();
+        try {
+            if (privatePool.segments.size() <= 1) {
+                return false;
+            }
+            maxPrivateSegmentCount = privatePool.segments.size() - 1;
+            if (!freeEmptySegment(true, 0)) {
+                privatePool.segments.remove(maxPrivateSegmentCount).retired = true;
+                for (BufferHolder holder : new ArrayList<>(holders)) {
+                    if (holder.getHeldBytes() > 0) {
+                        evictHolder(holder);
+                    }
+                }
+            }
+            return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+
     /** Reserves room for a shared segment. A quarter of the limit stays available to all sessions. */
     boolean reserveSharedSegment() {
         int maxCount = limitBytes / ProtocolLimits.SEGMENT_BYTES;
@@ -273,6 +301,9 @@ final class ClientMemory {
             addSegment(new Segment(privatePool, ByteBuffer.allocateDirect(ProtocolLimits.SEGMENT_BYTES), null, -1));
             return true;
         } catch (OutOfMemoryError e) {
+            if (!DirectMemory.isLimitError(e)) {
+                throw e;
+            }
             // Each failure costs a full garbage collection, so the streams share what they have from now on.
             maxPrivateSegmentCount = privatePool.segments.size();
             return false;

@@ -3,58 +3,57 @@ package io.spongepool.client;
 import io.spongepool.protocol.MessageType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
-/** Delivers the closes of sessions whose node was down, on daemon threads that end when they are idle. */
-final class DeferredCloser {
-    private static final long INTERVAL_SECONDS = 1;
+/** Delivers the close of a session whose connection has ended, on a daemon thread that ends when it is idle. */
+final class DeferredCloser implements Runnable {
+    private static final long INTERVAL_NANOS = 1_000_000_000;
 
-    /** One for each socket, because a close blocks until its timeout while the node is frozen. */
-    private static final Map<Path, ScheduledExecutorService> CLOSE_EXECUTORS = new ConcurrentHashMap<>();
+    /** One for each socket, because a close blocks until its node is back. Guarded by the class's monitor. */
+    private static final Map<Path, SerialExecutor> CLOSE_EXECUTORS = new HashMap<>();
 
-    private DeferredCloser() {}
+    private final Path socket;
+    private final ByteBuffer identity;
 
-    /** Closes a session once its node is back, which would otherwise keep the files until this process ends. */
-    static void closeLater(Path socket, ByteBuffer identity) {
-        ScheduledExecutorService executor =
-                CLOSE_EXECUTORS.computeIfAbsent(socket, unused -> createExecutor("spongepool-session-close"));
-        repeatUntil(executor, () -> {
-            try (AdminClient client = AdminClient.open(socket)) {
-                client.sendRequest(new Request(MessageType.ATTACH_SESSION, identity));
-                client.sendRequest(new Request(MessageType.CLOSE_SESSION));
-                return true;
-            } catch (IOException e) {
-                return !(e instanceof NodeUnavailableException);
-            }
-        });
+    private DeferredCloser(Path socket, ByteBuffer identity) {
+        this.socket = socket;
+        this.identity = identity;
     }
 
-    private static void repeatUntil(ScheduledExecutorService executor, BooleanSupplier attempt) {
-        Object unused = executor.schedule(
-                () -> {
-                    if (!attempt.getAsBoolean()) {
-                        repeatUntil(executor, attempt);
-                    }
-                },
-                INTERVAL_SECONDS,
-                TimeUnit.SECONDS);
+    /**
+     * Closes a session once its node is back, which would otherwise keep the files until this process ends.
+     *
+     * @throws OutOfMemoryError if the JVM lacks heap or threads; the call may then be repeated
+     */
+    static synchronized void closeLater(Path socket, ByteBuffer identity) {
+        SerialExecutor executor = CLOSE_EXECUTORS.get(socket);
+        if (executor == null) {
+            executor = new SerialExecutor("spongepool-session-close");
+            CLOSE_EXECUTORS.put(socket, executor);
+        }
+        executor.execute(new DeferredCloser(socket, identity));
     }
 
-    /** Returns an executor with one daemon thread, which ends when it is idle. */
-    static ScheduledExecutorService createExecutor(String threadName) {
-        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, task -> {
-            Thread thread = new Thread(task, threadName);
-            thread.setDaemon(true);
-            return thread;
-        });
-        executor.setKeepAliveTime(2 * INTERVAL_SECONDS, TimeUnit.SECONDS);
-        executor.allowCoreThreadTimeOut(true);
-        return executor;
+    @Override
+    public void run() {
+        while (!tryCloseSession()) {
+            ReservedThread.pauseThread(INTERVAL_NANOS);
+        }
+    }
+
+    /** Returns whether the node has closed the session, or has answered that this process has no such session. */
+    private boolean tryCloseSession() {
+        try (AdminClient client = AdminClient.open(socket)) {
+            client.sendRequest(new Request(MessageType.ATTACH_SESSION, identity));
+            client.sendRequest(new Request(MessageType.CLOSE_SESSION));
+            return true;
+        } catch (DataUnavailableException | AccessDeniedException e) {
+            return true;
+        } catch (IOException | RuntimeException | Error e) {
+            return false;
+        }
     }
 }

@@ -7,11 +7,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 
 /** Off-heap memory that is freed at once: an executor can open thousands of sessions between two garbage collections. */
 final class DirectMemory {
+    private static volatile boolean unmappingLinked;
+
     private DirectMemory() {}
 
     /** Maps an existing file of one segment. Call it on a private thread, since an interrupt would leak the mapping. */
@@ -23,6 +23,11 @@ final class DirectMemory {
                 throw new IOException(
                         path + " has " + file.size() + " bytes; expected " + ProtocolLimits.SEGMENT_BYTES);
             }
+            if (!unmappingLinked) {
+                // The JDK's first unmapping allocates heap, and it exits the JVM if that fails.
+                freeBuffer(file.map(FileChannel.MapMode.READ_ONLY, 0, 1));
+                unmappingLinked = true;
+            }
             return file.map(
                     writable ? FileChannel.MapMode.READ_WRITE : FileChannel.MapMode.READ_ONLY,
                     0,
@@ -30,7 +35,7 @@ final class DirectMemory {
         }
     }
 
-    /** Frees or unmaps {@code buffer}, for which Java has no supported API. No view of it may be used afterwards. */
+    /** Frees or unmaps {@code buffer}, for which Java has no supported API. No view of it may be used afterwards. Never throws. */
     static void freeBuffer(ByteBuffer buffer) {
         try {
             if (System.getProperty("java.specification.version").equals("1.8")) {
@@ -44,9 +49,14 @@ final class DirectMemory {
                 instance.setAccessible(true);
                 unsafeClass.getMethod("invokeCleaner", ByteBuffer.class).invoke(instance.get(null), buffer);
             }
-        } catch (ReflectiveOperationException e) {
-            Logger.getLogger(DirectMemory.class.getName())
-                    .log(Level.FINE, "A direct buffer is left to the garbage collector", e);
+        } catch (ReflectiveOperationException | RuntimeException | Error e) {
+            // The garbage collector frees the buffer.
         }
+    }
+
+    /** Returns whether {@code error} reports {@code -XX:MaxDirectMemorySize} and not a full heap. */
+    static boolean isLimitError(OutOfMemoryError error) {
+        String message = error.getMessage();
+        return message != null && message.contains("irect buffer memory");
     }
 }

@@ -14,48 +14,78 @@ import java.nio.channels.ScatteringByteChannel;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** Reads replies from one transport and completes their requests, on the connection's receiving thread. */
+/**
+ * Reads replies from one transport and completes their requests, on the connection's receiving thread. After an
+ * OutOfMemoryError, the next call resumes the current reply if {@link #isResumable}.
+ */
 final class FrameReceiver {
-    private static final int INPUT_BYTES = 16 << 10;
-
     private final NodeConnection connection;
     private final ReentrantLock lock;
     private final RequestQueue requests;
     private final ScatteringByteChannel channel;
-    private final ByteBuffer input = Buffers.flipBuffer(ByteBuffer.allocate(INPUT_BYTES));
+    private final ByteBuffer input;
+    private final ByteBuffer[] targets;
 
-    FrameReceiver(NodeConnection connection, RequestQueue requests, ScatteringByteChannel channel) {
+    /** The reply in progress, and the target of its body, which is filled up to its position. */
+    private @Nullable FrameHeader currentHeader;
+
+    private @Nullable ByteBuffer currentBody;
+    private boolean reading;
+
+    /** {@code input} is direct memory. */
+    FrameReceiver(NodeConnection connection, RequestQueue requests, ScatteringByteChannel channel, ByteBuffer input) {
         this.connection = connection;
         this.lock = connection.lock;
         this.requests = requests;
         this.channel = channel;
+        this.input = input;
+        targets = new ByteBuffer[] {input, input};
+        input.limit(0);
     }
 
     /** Returns the negotiated protocol version. */
     int receivePreamble() throws IOException {
         while (input.remaining() < ProtocolVersion.PREAMBLE_BYTES) {
-            readChannel(Request.EMPTY_BODY);
+            readChannel(null);
         }
         return ProtocolVersion.negotiateVersion(input);
     }
 
+    /** Returns false if the channel has thrown, after which the position in the stream is unknown. */
+    boolean isResumable() {
+        return !reading;
+    }
+
     /** Blocks until a reply arrives, and handles it and those that have arrived with it. Returns whether one had a body. Call it without the lock. */
     boolean receiveReplies() throws IOException {
-        while (input.remaining() < FrameHeader.BYTES) {
-            readChannel(Request.EMPTY_BODY);
+        while (currentHeader == null && input.remaining() < FrameHeader.BYTES) {
+            readChannel(null);
         }
         lock.lock();
         try {
             boolean hadBody = false;
-            while (input.remaining() >= FrameHeader.BYTES) {
-                FrameHeader header = FrameHeader.decode(input);
+            while (currentHeader != null || input.remaining() >= FrameHeader.BYTES) {
+                FrameHeader header = currentHeader != null ? currentHeader : decodeHeader();
+                currentHeader = header;
                 hadBody |= header.bodyLength() > 0;
                 receiveReply(header);
+                currentHeader = null;
+                currentBody = null;
             }
             return hadBody;
         } finally {
             connection.signalProgress();
             lock.unlock();
+        }
+    }
+
+    private FrameHeader decodeHeader() throws ProtocolException {
+        int startIndex = input.position();
+        try {
+            return FrameHeader.decode(input);
+        } catch (OutOfMemoryError e) {
+            input.position(startIndex);
+            throw e;
         }
     }
 
@@ -73,44 +103,58 @@ final class FrameReceiver {
                         "A read reply has " + header.bodyLength() + " bytes; expected " + expectedLength);
             }
             if (expectedLength > 0) {
-                receiveBody(requireNonNull(request.buffer).createView(expectedLength), null);
+                receiveBody(
+                        currentBody != null
+                                ? currentBody
+                                : requireNonNull(request.buffer).createView(expectedLength),
+                        null);
             }
         } else if (header.bodyLength() > 0) {
-            body = ByteBuffer.allocate(header.bodyLength());
-            receiveBody(body, success ? request : null);
+            ByteBuffer target = currentBody != null ? currentBody : ByteBuffer.allocate(header.bodyLength());
+            body = Buffers.sliceRange(target, 0, target.limit());
+            receiveBody(target, success ? request : null);
         }
         connection.onReply(header, request, body);
     }
 
-    /** Fills and flips {@code target} without the lock, and then prepares {@code request}. */
+    /** Fills {@code target} without the lock, and then prepares {@code request} with it. */
     private void receiveBody(ByteBuffer target, @Nullable Request request) throws IOException {
+        currentBody = target;
         if (target.remaining() > input.remaining()) {
             connection.signalProgress();
         }
         lock.unlock();
         try {
-            int bufferedBytes = Math.min(input.remaining(), target.remaining());
-            target.put(input.array(), input.position(), bufferedBytes);
-            input.position(input.position() + bufferedBytes);
+            copyInput(target);
             while (target.hasRemaining()) {
-                readChannel(target);
+                readChannel(target.isDirect() ? target : null);
+                copyInput(target);
             }
-            target.flip();
             if (request != null) {
-                request.prepareSuccess(target);
+                request.prepareSuccess(Buffers.sliceRange(target, 0, target.limit()));
             }
         } finally {
             lock.lock();
         }
     }
 
-    /** Reads into {@code target}, and what follows into the input buffer. */
-    private void readChannel(ByteBuffer target) throws IOException {
+    private void copyInput(ByteBuffer target) {
+        int limit = input.limit();
+        input.limit(input.position() + Math.min(input.remaining(), target.remaining()));
+        target.put(input);
+        input.limit(limit);
+    }
+
+    /** Reads into {@code target}, if any, and what follows into the input buffer. */
+    private void readChannel(@Nullable ByteBuffer target) throws IOException {
+        reading = true;
         input.compact();
-        long count = target.hasRemaining() ? channel.read(new ByteBuffer[] {target, input}) : channel.read(input);
+        targets[0] = target == null ? input : target;
+        long count = target == null ? channel.read(input) : channel.read(targets);
         input.flip();
         if (count < 0) {
             throw new EOFException("The node closed the connection");
         }
+        reading = false;
     }
 }

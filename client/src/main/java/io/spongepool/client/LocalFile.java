@@ -5,7 +5,6 @@ import static io.spongepool.client.LocalSegment.PAGE_BYTES;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32;
 
@@ -31,7 +30,7 @@ final class LocalFile {
     private final LocalStore store;
 
     /** This and the next fields do not change between {@link #finishWriting} and the end of the last read. */
-    private final List<LocalExtent> extents = new ArrayList<>(1);
+    private final ArrayList<LocalExtent> extents = new ArrayList<>(1);
 
     private int[] checksums = {};
     private volatile long length;
@@ -118,7 +117,8 @@ final class LocalFile {
         store.storedBytes.addAndGet(-length);
         store.fileCount.addAndGet(counted ? -1 : 0);
         boolean shrunk = false;
-        for (LocalExtent extent : extents) {
+        for (int index = 0; index < extents.size(); index++) {
+            LocalExtent extent = extents.get(index);
             shrunk |= extent.pageCount > 0 && store.trimExtent(extent, 0);
         }
         return shrunk;
@@ -135,6 +135,7 @@ final class LocalFile {
     private boolean addExtent(long endPosition, boolean last) {
         long bytes = Math.min(MAX_EXTENT_BYTES, Math.max(endPosition - length, last ? 0 : getPreallocatedBytes()));
         LocalExtent previous = extents.isEmpty() ? null : extents.get(extents.size() - 1);
+        extents.ensureCapacity(extents.size() + 1);
         LocalExtent extent = store.allocateExtent(previous, length, countPages(bytes), last);
         if (extent == null) {
             return false;

@@ -36,7 +36,7 @@ final class LocalSegment {
 
     private final File path;
     private final RandomAccessFile file;
-    private final ReentrantLock lock = new ReentrantLock();
+    private final ReentrantLock lock = new HeapSafeLock();
     private final BitSet freePages = new BitSet();
 
     /** The smallest alignment for which a search has failed since pages were freed. */
@@ -70,7 +70,7 @@ final class LocalSegment {
                     .equals("xfs")) {
                 file.setLength((long) maxPageCount * PAGE_BYTES);
             }
-        } catch (IOException ignored) {
+        } catch (IOException | OutOfMemoryError ignored) {
             // The file then grows with its writes.
         }
     }
@@ -101,6 +101,8 @@ final class LocalSegment {
             endPage = (int) Math.min(maxPageCount, Math.max(startPage + 1, pageCount + maxGrowthCount));
         }
         endPage = Math.min(endPage, startPage + maxCount);
+        // Extends the set before any change, so that neither this method nor freePages fails halfway.
+        freePages.set(endPage - 1);
         if (startPage > pageCount) {
             freePages.set(pageCount, startPage);
             minMissingAlignment = Math.max(minMissingAlignment, startPage - pageCount + 1);
@@ -168,7 +170,7 @@ final class LocalSegment {
         lock.lock();
         try (RandomAccessFile closedFile = file) {
             closedFile.setLength(0);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             // The bytes are no longer needed, and the descriptor is closed in any case.
         } finally {
             lock.unlock();

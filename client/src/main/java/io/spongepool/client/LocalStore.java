@@ -67,15 +67,19 @@ final class LocalStore {
     private final long initialBytes;
     private final AtomicLong writtenBytes = new AtomicLong();
     private final AtomicLong createdSegmentCount = new AtomicLong();
-    private final List<LocalSegment> segments = new ArrayList<>();
+    private final ArrayList<LocalSegment> segments = new ArrayList<>();
     private volatile long limitBytes;
     private volatile long maxBytes;
     private volatile long allocatedBytes;
     private volatile long failureNanos = System.nanoTime() - FAILURE_BACKOFF_NANOS;
+    private volatile long descriptorShortageNanos = failureNanos;
     private volatile int writerCount = 1;
     private volatile boolean closed;
     private volatile int dedicatedCount;
     private long bufferBytes;
+
+    /** The directories that the node has last published. */
+    private volatile List<String> lastDirectories;
 
     LocalStore(Path socket, String namePrefix) {
         this.socket = socket;
@@ -83,6 +87,7 @@ final class LocalStore {
         InitialGrant grant = InitialGrant.readFile(socket);
         initialBytes = grant.bytes();
         limitBytes = initialBytes;
+        lastDirectories = grant.directories();
         maxBytes = grant.directories().isEmpty()
                 ? Math.min(initialBytes, InitialGrant.MAX_TEMPORARY_BYTES)
                 : Math.min(Runtime.getRuntime().maxMemory(), 1L << 40) * MAX_BYTES_PER_HEAP_BYTE;
@@ -156,10 +161,28 @@ final class LocalStore {
             return extent;
         }
         // Outside the monitor, since all other writers would wait for these system calls.
+        if (allocatedBytes > 0
+                && !isShortOfDescriptors()
+                && !FileDescriptors.isUsageBelow(FileDescriptors.OPTIONAL_DIVISOR)) {
+            descriptorShortageNanos = System.nanoTime();
+            return allocateExtent(previous, position, maxPageCount, small);
+        }
+        if (isShortOfDescriptors()
+                && allocatedBytes > 0
+                && !FileDescriptors.isUsageBelow(FileDescriptors.PREFERRED_DIVISOR)) {
+            recordFailure(null);
+            return null;
+        }
         LocalSegment segment = createSegment(dedicated);
-        extent = segment == null ? null : allocatePages(segment, position, maxPageCount, small);
-        if (segment != null && extent == null) {
-            segment.delete();
+        if (segment == null) {
+            return null;
+        }
+        try {
+            extent = allocatePages(segment, position, maxPageCount, small);
+        } finally {
+            if (segment.pageCount == 0) {
+                segment.delete();
+            }
         }
         return extent;
     }
@@ -178,23 +201,27 @@ final class LocalStore {
                 ? 1
                 : Math.min(MAX_ALIGNED_PAGES, Integer.highestOneBit(maxPageCount));
         boolean mayGrow = growthPageCount > 0;
-        boolean exclusive = mayGrow && segments.size() - dedicatedCount < MAX_EXCLUSIVE_SEGMENTS;
+        boolean exclusive =
+                mayGrow && segments.size() - dedicatedCount < MAX_EXCLUSIVE_SEGMENTS && !isShortOfDescriptors();
         LocalSegment selectedSegment = isNew ? null : selectSegment(filePage, alignment, mayGrow, exclusive);
         LocalSegment segment = mayGrow && preferredSegment != null ? preferredSegment : selectedSegment;
         if (segment == null) {
             return null;
         }
+        int startPage = segment.findFreePages(filePage, alignment, mayGrow);
+        int oldPageCount = segment.pageCount;
+        // All allocations precede the first change.
+        LocalExtent extent = new LocalExtent(segment, startPage, 0, position);
+        segments.ensureCapacity(segments.size() + 1);
+        extent.pageCount = segment.allocatePages(startPage, maxPageCount, Math.max(0, growthPageCount));
         if (isNew) {
             segments.add(segment);
             dedicatedCount = dedicatedCount + (segment.dedicated ? 1 : 0);
         }
-        int startPage = segment.findFreePages(filePage, alignment, mayGrow);
-        int oldPageCount = segment.pageCount;
-        int pageCount = segment.allocatePages(startPage, maxPageCount, Math.max(0, growthPageCount));
         allocatedBytes = allocatedBytes + (long) (segment.pageCount - oldPageCount) * PAGE_BYTES;
         segment.writerThreadId = Thread.currentThread().getId();
         segment.allocationNanos = System.nanoTime();
-        return new LocalExtent(segment, startPage, pageCount, position);
+        return extent;
     }
 
     /** Frees the pages of {@code extent} after the first {@code keptPageCount}. Returns whether a segment was deleted. */
@@ -250,15 +277,19 @@ final class LocalStore {
         closed = true;
         FREE_BUFFER_BYTES.addAndGet(bufferBytes);
         bufferBytes = 0;
-        for (LocalSegment segment : segments) {
-            segment.delete();
+        while (!segments.isEmpty()) {
+            segments.remove(segments.size() - 1).delete();
         }
-        segments.clear();
         allocatedBytes = 0;
     }
 
     private boolean isSuspended() {
         return closed || System.nanoTime() - failureNanos < FAILURE_BACKOFF_NANOS;
+    }
+
+    /** Returns whether files and threads share segments, so that the task keeps most of its descriptors. */
+    private boolean isShortOfDescriptors() {
+        return System.nanoTime() - descriptorShortageNanos < FAILURE_BACKOFF_NANOS;
     }
 
     private long countGrowthPages(boolean small) {
@@ -276,6 +307,7 @@ final class LocalStore {
         return Math.max(position, meanBytes / 2) >= MIN_DEDICATED_BYTES
                 && allocatedBytes >= FIRST_SEGMENTS_BYTES
                 && dedicatedCount < MAX_DEDICATED_SEGMENTS
+                && !isShortOfDescriptors()
                 && countGrowthPages(false) > 0;
     }
 
@@ -327,8 +359,10 @@ final class LocalStore {
     private @Nullable LocalSegment createSegment(boolean dedicated) {
         int number = (int) createdSegmentCount.getAndIncrement();
         String name = namePrefix + "-" + number;
-        // The node withdraws the directories of failed and full disks.
-        List<String> directories = InitialGrant.readFile(socket).directories();
+        // The node withdraws the directories of failed and full disks. A stopped node has no grant file.
+        InitialGrant grant = InitialGrant.readFile(socket);
+        List<String> directories = grant.equals(InitialGrant.NONE) ? lastDirectories : grant.directories();
+        lastDirectories = directories;
         // The kernel limits the dirty pages of each disk, so even a small spill is spread over all of them.
         long minBytes = Math.max(MIN_SEGMENT_BYTES, FIRST_SEGMENTS_BYTES / Math.max(1, directories.size()));
         long bytes = Math.max(minBytes, Math.min(MAX_SEGMENT_BYTES, allocatedBytes / 6));

@@ -81,11 +81,16 @@ final class LocalWriter {
 
     /** Ends the use of this writer, and returns the bytes that it has taken and the file has not. */
     ByteBuffer releaseBuffer() {
+        discardBuffer();
+        return ByteBuffer.wrap(buffer, startIndex, endIndex - startIndex);
+    }
+
+    /** Ends the use of this writer, so that the buffered bytes no longer count. Idempotent; does not allocate. */
+    void discardBuffer() {
         if (chargedBytes > 0) {
             chargedBytes = session.store.resizeBuffer(file, chargedBytes, 0);
         }
         file.acceptedBytes.set(file.getLength());
-        return ByteBuffer.wrap(buffer, startIndex, endIndex - startIndex);
     }
 
     /** The buffer grows with the file, so that many short files take little heap. */

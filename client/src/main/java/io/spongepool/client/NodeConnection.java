@@ -2,17 +2,16 @@ package io.spongepool.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.protocol.Buffers;
 import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
-import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.WireText;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Pipelined requests to a node, across its restarts. One daemon thread connects and receives, and another sends. Hold
  * {@link #lock} for every call unless it says otherwise. Methods named {@code await...} and {@code send...} may release
  * it; they ignore interrupts and preserve the interrupt status.
+ *
+ * <p>A <i>local failure</i> is an Error or a shortage in this JVM. It costs a session at most the current transport, and
+ * the calls that have waited until the timeout.
  */
 final class NodeConnection implements Runnable {
     /** How long a node may be silent before the first reply. */
@@ -27,6 +29,12 @@ final class NodeConnection implements Runnable {
 
     private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The JDK opens descriptors when it initializes its channel classes, and a failure disables those for the task too. */
+    private static final int FIRST_DESCRIPTOR_COUNT = 4;
+
+    /** Each failed allocation costs a full garbage collection. */
+    private static final long MAX_IDLE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
     /** Requests that no caller waits for are sent together, which saves system calls and wake-ups of the node. */
     private static final int BATCH_BYTES = 256 << 10;
@@ -37,7 +45,7 @@ final class NodeConnection implements Runnable {
 
     /** The session that the connection serves. Its methods run with the lock held, unless they say otherwise. */
     interface Listener {
-        /** Discards the state of the lost transport. */
+        /** Discards the state of the lost transport. Idempotent. */
         void onDisconnect();
 
         /** Returns the request to send first on the next transport. */
@@ -45,28 +53,35 @@ final class NodeConnection implements Runnable {
 
         /** Runs about once a second while the node is connected. */
         void onTick();
-
-        /** Runs once, without the lock, when the connection has ended and all its requests are complete. */
-        void onTerminated();
     }
 
     final ReentrantLock lock;
     final Path socket;
 
-    private final Condition progress;
-    private final Condition receiverWakeup;
+    private final HeapSafeCondition progress;
+    private final HeapSafeCondition receiverWakeup;
     private final RequestQueue requests = new RequestQueue();
-    private final Thread receivingThread;
+    private final ConnectionResources resources;
     private volatile @Nullable RequestFailure failure;
-    private Transport transport = new Transport();
+    private @Nullable Transport transport;
     private @Nullable FrameSender sender;
     private @Nullable Listener listener;
+    private @Nullable Runnable terminationHandler;
     private @Nullable Request ping;
     private int timeoutMillis = OPEN_TIMEOUT_MILLIS;
     private volatile int version;
     private int lossCount;
     private int waiterCount;
     private boolean sentRequests;
+    private boolean rejected;
+
+    /** The last local failure, until a caller's request has been answered or none is pending. */
+    private @Nullable Throwable localFailure;
+
+    /** How often the timeout has expired after a local failure, and the failure at the last time. */
+    private int localTimeoutCount;
+
+    private @Nullable Throwable localTimeoutCause;
 
     /** Whether the current transport has delivered a reply, and whether a caller has waited for it. */
     private boolean answered;
@@ -78,17 +93,25 @@ final class NodeConnection implements Runnable {
     private long lastWakeupNanos;
     private long blockedNanos;
 
-    NodeConnection(Path socket, ReentrantLock lock) {
+    NodeConnection(Path socket, ReentrantLock lock, ConnectionResources resources) {
         this.socket = socket;
         this.lock = lock;
-        progress = lock.newCondition();
-        receiverWakeup = lock.newCondition();
-        receivingThread = createThread(this, "spongepool-receive");
+        this.resources = resources;
+        progress = new HeapSafeCondition(lock);
+        receiverWakeup = new HeapSafeCondition(lock);
+        ClassPreloader.initializeConnectionClasses();
     }
 
-    /** Starts connecting. A failure is reported to the first request. */
-    void start() {
-        receivingThread.start();
+    /**
+     * Takes ownership of the reserved resources and starts connecting. A failure is reported to the first request.
+     *
+     * @param handler runs without the lock when the connection has ended and all its requests are complete, and again if
+     *     it throws an Error
+     */
+    void start(@Nullable Runnable handler) {
+        terminationHandler = handler;
+        resources.receivingThread.execute(this);
+        resources.receivingThread.unpark();
     }
 
     void setTimeoutMillis(int timeoutMillis) {
@@ -119,9 +142,9 @@ final class NodeConnection implements Runnable {
         return sentRequests;
     }
 
-    /** Returns whether the connection has timed out on a node that may still read its requests. */
-    boolean hasAbandonedRequests() {
-        return sentRequests && hasTimedOut();
+    /** Returns whether the connection has ended because the node has not opened its session or no longer has it. */
+    boolean isRejected() {
+        return rejected;
     }
 
     /** Needs no lock. */
@@ -200,24 +223,23 @@ final class NodeConnection implements Runnable {
         }
     }
 
-    /** Fails all pending and later requests with {@code cause}, and closes the descriptors. Idempotent. */
+    /** Fails all pending and later requests with {@code cause}, and closes the descriptors. Idempotent; never throws. */
     void terminate(RequestFailure cause) {
         if (failure == null) {
             failure = cause;
-            transport.close();
+            closeTransport();
             progress.signalAll();
-            receiverWakeup.signal();
+            receiverWakeup.signalAll();
         }
     }
 
-    /** After an OutOfMemoryError, for example, the position in the stream of frames is unknown. */
-    void terminateAfterError(Throwable error) {
-        terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, "The connection to the node failed with " + error));
+    void recordLocalFailure(Throwable cause) {
+        localFailure = cause;
     }
 
     /** Waits, without the lock, until a terminated connection's threads have released their buffers. */
     void awaitTermination() {
-        joinThread(receivingThread, OPEN_TIMEOUT_MILLIS);
+        resources.receivingThread.awaitTermination(OPEN_TIMEOUT_MILLIS);
     }
 
     @Override
@@ -228,41 +250,46 @@ final class NodeConnection implements Runnable {
                 serveTransport();
                 attemptCount = answered ? 0 : attemptCount;
                 answered = false;
-                prepareReconnection(attemptCount);
+                if (failure == null) {
+                    version = 0;
+                    lossCount++;
+                    resetRequests(true, RequestFailure.CONNECTION_LOST);
+                    awaitReconnection(attemptCount);
+                }
             }
-        } catch (RuntimeException | Error e) {
-            terminateAfterError(e);
+            resetRequests(false, requireNonNull(failure));
         } finally {
-            if (listener != null) {
-                listener.onDisconnect();
-            }
-            requests.resetWindows(false, requireNonNull(failure));
-            progress.signalAll();
-            Listener lastListener = listener;
             lock.unlock();
-            if (lastListener != null) {
-                lastListener.onTerminated();
-            }
+        }
+        resources.release();
+        while (!tryReportTermination()) {
+            ReservedThread.pauseThread(ReservedThread.RETRY_NANOS);
         }
     }
 
+    /** Repeatable after an OutOfMemoryError, since it allocates before it changes any state. */
     void onReply(FrameHeader header, @Nullable Request request, ByteBuffer body) throws ProtocolException {
         RequestFailure error = header.type() == MessageType.ERROR
                 ? new RequestFailure(ErrorCode.fromCode(header.flags()), WireText.decodeText(body))
                 : null;
         if (request == null && error != null && error.code == ErrorCode.NO_SPACE && listener != null) {
             // The node has no connection to spare now. The session is intact.
-            transport.close();
+            closeTransport();
         } else if (error != null
                 && (request == null || request.attachesSession() || error.code == ErrorCode.UNKNOWN_SESSION)) {
+            rejected = error.code == ErrorCode.UNKNOWN_SESSION || request != null || listener == null;
             terminate(error);
         } else if (request != null) {
+            if (error != null) {
+                request.prepareFailure();
+            }
+            request.replyBody = body;
+            requests.completeSent(request, error);
+            localFailure = !request.managesConnection() || requests.isEmpty() ? null : localFailure;
             // A node that accepts the session and then drops each replay must still reach the timeout.
             if (request.type != MessageType.ATTACH_SESSION) {
                 resetSilence();
             }
-            request.replyBody = body;
-            requests.completeSent(request, error);
         } else if (header.requestId() == 0) {
             resetSilence();
         } else {
@@ -271,121 +298,188 @@ final class NodeConnection implements Runnable {
     }
 
     void onTick() {
-        if (listener != null) {
-            listener.onTick();
+        try {
+            if (listener != null) {
+                listener.onTick();
+            }
+        } catch (OutOfMemoryError e) {
+            // The next tick does the work.
         }
     }
 
-    /** Connects, and returns when the transport is lost and no thread uses it. */
+    /** Connects, and returns when the transport is lost and no thread uses it. Never throws. */
     private void serveTransport() {
-        Transport current = transport;
-        FrameSender newSender = new FrameSender(this, requests, current);
-        Thread sendingThread = createThread(newSender, "spongepool-send");
-        IOException loss = null;
-        lock.unlock();
+        Throwable loss = null;
         try {
-            current.connect(socket);
-            current.getOutput().write(ProtocolVersion.encodePreamble());
-            lock.lock();
-            try {
-                sender = newSender;
-                sentRequests = true;
-                sendingThread.start();
-                newSender.sendNow();
-            } finally {
-                lock.unlock();
+            Transport current = new Transport();
+            transport = current;
+            if (listener != null && lossCount > 0) {
+                requests.addFirst(listener.createAttachRequest());
             }
-            receiveReplies(new FrameReceiver(this, requests, current.getInput()));
+            lock.unlock();
+            try {
+                receiveReplies(connectTransport(current));
+            } finally {
+                lock.lock();
+            }
         } catch (IOException e) {
-            loss = e;
-        } finally {
-            current.close();
-            newSender.stop();
-            joinThread(sendingThread, 0);
-            lock.lock();
+            loss = listener == null || e instanceof ProtocolException ? e : null;
+            rejected |= e instanceof ProtocolException && version == 0 && lossCount == 0;
+        } catch (RuntimeException | Error e) {
+            localFailure = e;
+            loss = listener == null ? e : null;
         }
-        sender = null;
-        if (loss != null && (listener == null || loss instanceof ProtocolException)) {
-            terminate(createUnavailableFailure(loss.getMessage() == null ? loss.toString() : loss.getMessage()));
+        closeTransport();
+        if (sender != null) {
+            sender.stop();
+            lock.unlock();
+            try {
+                resources.sendingThread.awaitIdle();
+            } finally {
+                lock.lock();
+            }
+            sender = null;
+        }
+        if (loss != null) {
+            terminateAfterLoss(loss);
+        }
+    }
+
+    /** Connects and starts sending. Call it without the lock. */
+    private FrameReceiver connectTransport(Transport current) throws IOException {
+        Thread.interrupted(); // The thread is private, and the status would close the transport.
+        checkDescriptors();
+        ByteBuffer frames = resources.reserveFrameBuffer();
+        int halfBytes = frames.capacity() / 2;
+        ByteBuffer input = Buffers.sliceRange(frames, 0, halfBytes);
+        FrameSender newSender =
+                new FrameSender(this, requests, current, Buffers.sliceRange(frames, halfBytes, halfBytes));
+        current.connect(socket, input);
+        FrameReceiver receiver = new FrameReceiver(this, requests, current.getInput(), input);
+        newSender.sendPreamble();
+        lock.lock();
+        try {
+            sender = newSender;
+            sentRequests = true;
+            resources.sendingThread.execute(newSender);
+            newSender.sendNow();
+        } finally {
+            lock.unlock();
+        }
+        return receiver;
+    }
+
+    /** Call it without the lock. */
+    private void checkDescriptors() throws IOException {
+        try {
+            FileDescriptors.checkAvailable(sentRequests ? PipeHandshake.DESCRIPTOR_COUNT : FIRST_DESCRIPTOR_COUNT);
+        } catch (IOException e) {
+            recordLocalFailureWithLock(e);
+            throw e;
         }
     }
 
     private void receiveReplies(FrameReceiver receiver) throws IOException {
         version = receiver.receivePreamble();
         while (failure == null) {
-            if (!receiver.receiveReplies()) {
-                deferReceiving();
+            try {
+                if (!receiver.receiveReplies()) {
+                    deferReceiving();
+                }
+            } catch (OutOfMemoryError e) {
+                // The transport is kept if possible: a node that cannot see this process ends a detached session.
+                if (!receiver.isResumable()) {
+                    throw e;
+                }
+                recordLocalFailureWithLock(e);
+                ReservedThread.pauseThread(ReservedThread.RETRY_NANOS);
             }
         }
     }
 
     /** Lets the short replies of a deep pipeline accumulate while no caller waits, so that they share a wake-up. */
-    @SuppressWarnings("WaitNotInLoop") // An early read is harmless.
-    private void deferReceiving() throws IOException {
+    private void deferReceiving() {
         lock.lock();
         try {
             if (waiterCount == 0 && requests.getSentCount() >= MIN_DEFERRED_REPLIES) {
                 deferring = true;
-                receiverWakeup.awaitNanos(DEFERRAL_NANOS);
+                receiverWakeup.awaitSignal(DEFERRAL_NANOS);
             }
-        } catch (InterruptedException e) {
-            throw new IOException("The receiving thread was interrupted", e);
         } finally {
             deferring = false;
             lock.unlock();
         }
     }
 
-    @SuppressWarnings("WaitNotInLoop") // An early attempt is harmless.
-    private void prepareReconnection(int attemptCount) {
-        if (listener == null || failure != null) {
-            return;
+    /** Discards the state of the lost transport, and repeats that until it has succeeded. */
+    private void resetRequests(boolean replay, RequestFailure cause) {
+        while (true) {
+            try {
+                if (listener != null) {
+                    listener.onDisconnect();
+                }
+                requests.resetWindows(replay, cause);
+                progress.signalAll();
+                return;
+            } catch (Error e) {
+                localFailure = e;
+                receiverWakeup.awaitSignal(ReservedThread.RETRY_NANOS);
+            }
         }
-        version = 0;
-        lossCount++;
-        listener.onDisconnect();
-        requests.resetWindows(true, RequestFailure.CONNECTION_LOST);
-        requests.addFirst(listener.createAttachRequest());
-        progress.signalAll();
-        reconnectingSlowly = attemptCount > 0 && !awaited;
-        awaited = waiterCount > 0;
-        try {
-            // An idle session also reattaches, because a node that cannot see this process would end it.
-            receiverWakeup.awaitNanos(
-                    attemptCount == 0 ? RECONNECT_NANOS / 50 : reconnectingSlowly ? PING_NANOS : RECONNECT_NANOS);
-        } catch (InterruptedException e) {
-            // The thread is private, and the status would close the next transport.
-        }
-        transport = new Transport();
     }
 
-    @SuppressWarnings("WaitNotInLoop") // The callers loop.
-    private void awaitEvent(long maxNanos) {
+    private void awaitReconnection(int attemptCount) {
+        reconnectingSlowly = attemptCount > 0 && !awaited;
+        awaited = waiterCount > 0;
+        // Before its first transport, the node has no session that a longer pause could cost.
+        long slowNanos = localFailure instanceof Error && !sentRequests
+                ? Math.min(MAX_IDLE_RETRY_NANOS, attemptCount * PING_NANOS)
+                : PING_NANOS;
+        // An idle session also reattaches, because a node that cannot see this process would end it.
+        if (failure == null) {
+            receiverWakeup.awaitSignal(
+                    attemptCount == 0 ? RECONNECT_NANOS / 50 : reconnectingSlowly ? slowNanos : RECONNECT_NANOS);
+        }
+    }
+
+    private boolean tryReportTermination() {
+        try {
+            if (terminationHandler != null) {
+                terminationHandler.run();
+            }
+            return true;
+        } catch (Error e) {
+            return false;
+        }
+    }
+
+    private void awaitEvent(long maxNanos) throws NodeUnavailableException {
         long startNanos = System.nanoTime();
+        int startTimeoutCount = localTimeoutCount;
         if (waiterCount == 0) {
             lastWakeupNanos = startNanos;
         }
         if (sender == null || !sender.sendNow()) {
             if (deferring || (sender == null && reconnectingSlowly)) {
                 reconnectingSlowly = false;
-                receiverWakeup.signal();
+                receiverWakeup.signalAll();
             }
-            boolean interrupted = Thread.interrupted();
             waiterCount++;
             awaited = true;
             try {
-                progress.awaitNanos(maxNanos);
-            } catch (InterruptedException e) {
-                interrupted = true;
-            } finally {
-                waiterCount--;
-                if (interrupted) {
+                if (progress.awaitSignal(maxNanos)) {
                     Thread.currentThread().interrupt();
                 }
+            } finally {
+                waiterCount--;
             }
             checkSilence();
         }
         blockedNanos += System.nanoTime() - startNanos;
+        if (localTimeoutCount != startTimeoutCount) {
+            throw new NodeUnavailableException("This process could not use its connection to the Spongepool node at "
+                    + socket + " for " + timeoutMillis + " ms, but the session is intact: " + localTimeoutCause);
+        }
     }
 
     /** Back-pressure can delay a reply for any time, so a ping distinguishes a busy node from a frozen one. */
@@ -394,7 +488,15 @@ final class NodeConnection implements Runnable {
         // A pause of this process must not count as silence of the node.
         silentNanos += Math.min(nowNanos - lastWakeupNanos, PING_NANOS);
         lastWakeupNanos = nowNanos;
-        if (hasTimedOut()) {
+        boolean timedOut = TimeUnit.NANOSECONDS.toMillis(silentNanos) >= timeoutMillis;
+        if (timedOut && localFailure != null && listener != null) {
+            // The silence is no evidence against the node.
+            localTimeoutCount++;
+            localTimeoutCause = localFailure;
+            localFailure = null;
+            silentNanos = 0;
+            progress.signalAll();
+        } else if (timedOut) {
             terminate(createUnavailableFailure("no reply for " + timeoutMillis + " ms"));
         } else if (silentNanos >= PING_NANOS && sender != null && listener != null && (ping == null || ping.complete)) {
             ping = new Request(MessageType.PING);
@@ -403,39 +505,40 @@ final class NodeConnection implements Runnable {
         }
     }
 
+    /** A local failure that recurs in each replay must reach the timeout, although the node answers pings. */
     private void resetSilence() {
-        silentNanos = 0;
-        lastWakeupNanos = System.nanoTime();
-        answered = true;
+        if (localFailure == null) {
+            silentNanos = 0;
+            lastWakeupNanos = System.nanoTime();
+            answered = true;
+        }
     }
 
-    private boolean hasTimedOut() {
-        return TimeUnit.NANOSECONDS.toMillis(silentNanos) >= timeoutMillis;
+    private void closeTransport() {
+        if (transport != null) {
+            transport.close();
+        }
+    }
+
+    private void recordLocalFailureWithLock(Throwable cause) {
+        lock.lock();
+        try {
+            localFailure = cause;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void terminateAfterLoss(Throwable loss) {
+        try {
+            boolean hasReason = loss instanceof IOException && loss.getMessage() != null;
+            terminate(createUnavailableFailure(hasReason ? requireNonNull(loss.getMessage()) : loss.toString()));
+        } catch (OutOfMemoryError e) {
+            terminate(RequestFailure.CONNECTION_LOST);
+        }
     }
 
     private RequestFailure createUnavailableFailure(String reason) {
         return new RequestFailure(null, "The Spongepool node at " + socket + " is unavailable: " + reason);
-    }
-
-    private static Thread createThread(Runnable task, String name) {
-        Thread thread = new Thread(task, name);
-        thread.setDaemon(true);
-        return thread;
-    }
-
-    /** A timeout of 0 means none. */
-    private static void joinThread(Thread thread, long timeoutMillis) {
-        boolean interrupted = Thread.interrupted();
-        while (true) {
-            try {
-                thread.join(timeoutMillis);
-                break;
-            } catch (InterruptedException e) {
-                interrupted = true;
-            }
-        }
-        if (interrupted) {
-            Thread.currentThread().interrupt();
-        }
     }
 }

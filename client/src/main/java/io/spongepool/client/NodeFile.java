@@ -39,6 +39,9 @@ final class NodeFile {
     /** The payload of such a file if the node has refused it. The heap lasts as long as the session. */
     volatile byte @Nullable [] refusedPayload;
 
+    /** The appends of a closed stream whose seal has failed. A read repeats the seal. */
+    volatile @Nullable UnacknowledgedAppends unsealedAppends;
+
     /** Whether the file is sealed and has had no reader. */
     private boolean unread;
 
@@ -107,18 +110,19 @@ final class NodeFile {
             if (!isUsable()) {
                 return;
             }
+            // All allocations precede the first change.
+            Request request = new Request(MessageType.DELETE);
+            streams = new ArrayList<>(holders);
+            session.heads.removeFile(this);
             deleted = true;
             setUnconfirmedBytes(0);
             refusedPayload = null;
-            session.heads.removeFile(this);
             setUnread(false);
-            streams = new ArrayList<>(holders);
             if (!streams.isEmpty()) {
                 session.connection.signalProgress();
             }
             if (submitted) {
                 session.refusalExpiryNanos = System.nanoTime();
-                Request request = new Request(MessageType.DELETE);
                 request.fileId = id;
                 session.connection.submitRequest(request);
                 if (getLength() > ProtocolLimits.MAX_TRANSFER_BYTES) {
@@ -130,8 +134,8 @@ final class NodeFile {
         } finally {
             session.lock.unlock();
         }
-        for (BufferHolder stream : streams) {
-            stream.releaseResources();
+        for (int index = 0; index < streams.size(); index++) {
+            streams.get(index).releaseResources();
         }
     }
 
@@ -147,6 +151,8 @@ final class NodeFile {
             if (!deleted && startPosition == 0 && endOffset.get() > 0) {
                 session.heads.addFile(this);
             }
+        } catch (OutOfMemoryError e) {
+            // The file is read without a prefetch of its head.
         } finally {
             session.lock.unlock();
         }
@@ -156,6 +162,15 @@ final class NodeFile {
     void setUnconfirmedBytes(int bytes) {
         session.unconfirmedBytes += bytes - unconfirmedBytes;
         unconfirmedBytes = bytes;
+    }
+
+    /** Seals the file on the node if its stream's close could not. Call it without the lock. */
+    void completeSeal() throws IOException {
+        UnacknowledgedAppends appends = unsealedAppends;
+        if (appends != null) {
+            appends.sealAcknowledgedBytes();
+            unsealedAppends = null;
+        }
     }
 
     /** Waits for the reply to a seal in the background. Returns the payload if the node does not have it. */

@@ -22,6 +22,7 @@ final class NodeInputStream {
     /** Reads a range that the file has into {@code array} at {@code index} or, if that is null, into {@code buffer}. */
     void readBytes(long position, byte @Nullable [] array, @Nullable ByteBuffer buffer, int index, int length)
             throws IOException {
+        pipeline.file.completeSeal();
         byte[] payload = pipeline.file.unconfirmedBytes == 0 ? null : pipeline.file.awaitRefusedPayload();
         if (payload != null) {
             (array == null ? requireNonNull(buffer) : ByteBuffer.wrap(array, index, length))

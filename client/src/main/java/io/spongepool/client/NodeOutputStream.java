@@ -21,6 +21,9 @@ final class NodeOutputStream {
         lock.lock();
         try {
             pipeline.awaitAcknowledgment();
+        } catch (IOException | RuntimeException | Error e) {
+            pipeline.recordFailure(e);
+            throw e;
         } finally {
             lock.unlock();
         }

@@ -1,6 +1,5 @@
 package io.spongepool.client;
 
-import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
@@ -13,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -79,13 +77,23 @@ final class NodeSession {
     private TierBytes storedBytes = TierBytes.ZERO;
     private @Nullable AppendPipeline lastWriter;
     private long lastWriterBytes;
-    private @Nullable Executor executor;
+    private final SerialExecutor executor = new SerialExecutor("spongepool-overflow");
     private volatile boolean registered;
     private boolean registrationOverdue;
     private boolean waitsForNode;
     private boolean closed;
+    private boolean counted;
 
-    NodeSession(SpillSession session, ClientMemory memory) {
+    /** Whether the node has confirmed the close, or {@link DeferredCloser} has it. */
+    private boolean closeDelivered;
+
+    /** Allocated in advance, so that the start of the connection cannot fail. */
+    private final ConnectionListener listener = new ConnectionListener();
+
+    private final Request openRequest;
+
+    /** The first call of a {@code register...} method takes ownership of {@code resources}. */
+    NodeSession(SpillSession session, ClientMemory memory, ConnectionResources resources) {
         this.memory = memory;
         lock = memory.lock;
         store = session.store;
@@ -94,11 +102,12 @@ final class NodeSession {
         String containerId = Objects.toString(System.getenv("CONTAINER_ID"), "");
         identity = new SessionRequest(id, random.getLong(), random.getLong(), session.taskName, containerId).encode();
         blockFormat = new BlockFormat(id);
-        connection = new NodeConnection(session.socket, lock);
+        connection = new NodeConnection(session.socket, lock, resources);
         appendPool = new SharedSegmentPool(this, FrameHeader.WRITABLE);
         readPool = new SharedSegmentPool(this, 0);
         unmappedPool = new UnmappedSegmentPool(this);
         grants = new GrantRequester(session, connection);
+        openRequest = new AttachRequest();
     }
 
     /** Opens the session on the node, or throws after 5 seconds. */
@@ -106,16 +115,11 @@ final class NodeSession {
         lock.lock();
         try {
             waitsForNode = true;
-            connection.start();
-            connection.awaitReply(new AttachRequest());
+            connection.start(listener);
+            connection.awaitReply(openRequest);
             connection.checkUsable();
-            enableReattachment();
-        } catch (IOException e) {
-            connection.terminate(new RequestFailure(null, e.toString()));
-            if (connection.hasAbandonedRequests()) {
-                // A frozen node opens the session when it resumes.
-                DeferredCloser.closeLater(connection.socket, identity);
-            }
+        } catch (IOException | RuntimeException | Error e) {
+            terminateConnection();
             throw e;
         } finally {
             lock.unlock();
@@ -126,11 +130,9 @@ final class NodeSession {
     void registerInBackground() {
         lock.lock();
         try {
-            if (!closed) {
-                enableReattachment();
-                connection.submitRequest(new AttachRequest());
-                connection.start();
-            }
+            enableReattachment();
+            connection.submitRequest(openRequest);
+            connection.start(listener);
         } finally {
             lock.unlock();
         }
@@ -168,17 +170,21 @@ final class NodeSession {
         }
     }
 
-    /** Tells the node of a session that has ended before its registration. Blocks for up to 5 seconds. */
-    void reportClosedSession() {
+    /** Tells the node of {@code session}, which has ended before its registration. Blocks for up to 5 seconds. */
+    static void reportClosedSession(SpillSession session, ClientMemory memory) throws IOException {
         if (LATE_REPORTS.tryAcquire()) {
             try {
-                registerInBackground();
-                awaitRegistration(true);
-            } catch (IOException e) {
-                // Only the node's metrics lack the session.
+                ConnectionResources resources = new ConnectionResources(memory);
+                NodeSession node = new NodeSession(session, memory, resources);
+                resources.reserve();
+                try {
+                    node.registerInBackground();
+                    node.awaitRegistration(true);
+                } finally {
+                    node.close();
+                }
             } finally {
                 LATE_REPORTS.release();
-                close();
             }
         }
     }
@@ -210,23 +216,17 @@ final class NodeSession {
         lock.lock();
         try {
             closed = true;
-            if (registered) {
-                grants.submitFinalUsage();
-            }
-            if (!waitsForNode
-                    && transferredBytes == 0
-                    && memory.listHolders(this).isEmpty()) {
-                closeInBackground();
+            if (!sendClose()) {
                 return;
             }
-            if (!fetchStoredBytes(MessageType.CLOSE_SESSION, OPEN_TIMEOUT_NANOS)) {
-                DeferredCloser.closeLater(connection.socket, identity);
-            }
-            terminateConnection();
         } finally {
             lock.unlock();
         }
-        releaseBuffers();
+        try {
+            releaseBuffers();
+        } catch (OutOfMemoryError e) {
+            // The receiving thread repeats this until it has succeeded.
+        }
         connection.awaitTermination();
     }
 
@@ -260,18 +260,61 @@ final class NodeSession {
                 Math.max(memory.getShareBytes(0), Math.min(ProtocolLimits.MAX_TRANSFER_BYTES, lastWriterBytes / 4));
     }
 
-    /** Runs {@code task} on the session's own thread, which exists only while it has work. Hold the lock. */
-    void executeInBackground(Runnable task) {
-        if (executor == null) {
-            executor = DeferredCloser.createExecutor("spongepool-overflow");
+    /** Runs {@code task} on the session's own thread, which exists only while it has work. Returns false if it cannot start. */
+    boolean tryExecuteInBackground(Runnable task) {
+        try {
+            executor.execute(task);
+            return true;
+        } catch (OutOfMemoryError e) {
+            return false;
         }
-        executor.execute(task);
     }
 
     private void enableReattachment() {
         connection.setTimeoutMillis(REATTACH_TIMEOUT_MILLIS);
-        connection.enableReattachment(new ConnectionListener());
+        connection.enableReattachment(listener);
         memory.sessionCount++;
+        counted = true;
+    }
+
+    /** Returns whether the caller should wait for the end of the connection, which defers a close that has failed. */
+    private boolean sendClose() {
+        if (!connection.isUsable()) {
+            tryDeferClose();
+            return true;
+        }
+        try {
+            if (registered) {
+                grants.submitFinalUsage();
+            }
+            if (!waitsForNode
+                    && transferredBytes == 0
+                    && memory.listHolders(this).isEmpty()) {
+                closeInBackground();
+                return false;
+            }
+            closeDelivered |= fetchStoredBytes(MessageType.CLOSE_SESSION, OPEN_TIMEOUT_NANOS);
+        } catch (OutOfMemoryError e) {
+            // The end of the connection frees the session.
+        }
+        terminateConnection();
+        return true;
+    }
+
+    /** Has the session closed over another connection, if the node may still have it. Idempotent. */
+    private void deferClose() {
+        if (!closeDelivered && connection.hasSentRequests() && !connection.isRejected()) {
+            DeferredCloser.closeLater(connection.socket, identity);
+            closeDelivered = true;
+        }
+    }
+
+    private void tryDeferClose() {
+        try {
+            deferClose();
+        } catch (OutOfMemoryError e) {
+            // The receiving thread repeats it for a registered session. Another one has nothing on the node.
+        }
     }
 
     /** The connection stays until the node has answered, across its restarts. */
@@ -283,6 +326,7 @@ final class NodeSession {
         connection.submitRequest(new Request(MessageType.CLOSE_SESSION) {
             @Override
             void onComplete() {
+                closeDelivered |= failure == null;
                 terminateConnection();
             }
         });
@@ -291,7 +335,7 @@ final class NodeSession {
     }
 
     private void terminateConnection() {
-        connection.terminate(new RequestFailure(ErrorCode.INVALID_REQUEST, CLOSED_MESSAGE));
+        connection.terminate(RequestFailure.SESSION_CLOSED);
     }
 
     /** Call it without the lock, once the connection is terminated. */
@@ -364,6 +408,10 @@ final class NodeSession {
         void onComplete() {
             if (failure == null) {
                 registered = true;
+                // Before the caller of registerAndWait wakes up, since the transport may be lost meanwhile.
+                if (!counted) {
+                    enableReattachment();
+                }
                 if (!closed) {
                     grants.onAttached();
                 }
@@ -371,7 +419,7 @@ final class NodeSession {
         }
     }
 
-    private final class ConnectionListener implements NodeConnection.Listener {
+    private final class ConnectionListener implements NodeConnection.Listener, Runnable {
         @Override
         public void onDisconnect() {
             appendPool.retireSegments();
@@ -394,18 +442,29 @@ final class NodeSession {
             }
         }
 
+        /** Frees the session's resources once its connection has ended. Idempotent. */
         @Override
-        public void onTerminated() {
+        public void run() {
             if (registered) {
                 store.close();
             }
             lock.lock();
             try {
-                memory.sessionCount--;
+                memory.sessionCount -= counted ? 1 : 0;
+                counted = false;
             } finally {
                 lock.unlock();
             }
             releaseBuffers();
+            lock.lock();
+            try {
+                // A session whose registration in the background has failed still uses its own files.
+                if (registered || closed || waitsForNode) {
+                    deferClose();
+                }
+            } finally {
+                lock.unlock();
+            }
         }
     }
 }

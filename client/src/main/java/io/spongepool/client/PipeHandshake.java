@@ -17,13 +17,16 @@ import java.util.concurrent.locks.LockSupport;
  * native library, so it works on every Java version and in any number of class loaders. See journal/client-transport.md.
  */
 final class PipeHandshake {
+    /** The most descriptors that are open at once. A lost connection frees as many. */
+    static final int DESCRIPTOR_COUNT = 2;
+
     private static final long MIN_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private PipeHandshake() {}
 
-    /** Blocks until the node has answered or {@code transport} is closed. */
-    static void connect(Transport transport, Path directory) throws IOException {
+    /** Blocks until the node has answered or {@code transport} is closed. Overwrites {@code scratch}. */
+    static void connect(Transport transport, Path directory, ByteBuffer scratch) throws IOException {
         ByteBuffer random = RandomBytes.readBytes(2 * Long.BYTES);
         String name = Long.toHexString(random.getLong()) + "-" + Long.toHexString(random.getLong());
         File claim = directory.resolve(name + PipeLayout.CLAIM_SUFFIX).toFile();
@@ -36,7 +39,8 @@ final class PipeHandshake {
             claimFile.getChannel().lock(PipeLayout.LOCK_OFFSET, 1, false);
             for (long pollNanos = MIN_POLL_NANOS; claim.exists(); pollNanos += pollNanos / 2) {
                 // Fails if no node has the pipe open. Another process may have taken an earlier byte.
-                listenPipe.write(ByteBuffer.allocate(1));
+                scratch.clear().limit(1);
+                listenPipe.write(scratch);
                 pollNanos = Math.min(pollNanos, MAX_POLL_NANOS);
                 LockSupport.parkNanos(pollNanos);
             }
@@ -45,13 +49,11 @@ final class PipeHandshake {
         }
         FileChannel replyPipe = transport.registerResource(
                 openPipe(directory.resolve(name + PipeLayout.REPLY_SUFFIX), StandardOpenOption.READ));
-        Path requestPath = directory.resolve(name + PipeLayout.REQUEST_SUFFIX);
-        FileChannel otherEnd = openBothEnds(requestPath);
-        try {
-            transport.setPipes(replyPipe, transport.registerResource(new FileOutputStream(requestPath.toFile())));
-        } finally {
-            otherEnd.close();
-        }
+        // Opened for both directions, which cannot block and needs no third descriptor. The reply pipe shows the node's
+        // end.
+        RandomAccessFile requestPipe = transport.registerResource(new RandomAccessFile(
+                directory.resolve(name + PipeLayout.REQUEST_SUFFIX).toFile(), "rw"));
+        transport.setPipes(replyPipe, transport.registerResource(new FileOutputStream(requestPipe.getFD())));
     }
 
     private static FileChannel openPipe(Path path, StandardOpenOption direction) throws IOException {

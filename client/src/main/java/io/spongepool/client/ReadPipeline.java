@@ -2,13 +2,13 @@ package io.spongepool.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ final class ReadPipeline extends BufferHolder {
      * Consecutive ranges that start at block boundaries. The first may be a copy of a part of an unmapped second. This and
      * the next fields are guarded by the memory's lock.
      */
-    private final Deque<ReadRequest> reads = new ArrayDeque<>(4);
+    private final ArrayList<ReadRequest> reads = new ArrayList<>(4);
 
     private int heldBytes;
     private int shareBytes;
@@ -164,16 +164,20 @@ final class ReadPipeline extends BufferHolder {
         try {
             TransferBuffer page = remainingBytes == 0 ? null : memory.allocatePrivateBuffer(session, 1);
             if (page != null) {
-                view.limit(read.length).position(read.length - remainingBytes);
-                page.createView(remainingBytes).put(view);
-            }
-            if (page != null || remainingBytes == 0) {
-                discardReads(read.getEndOffset());
-            }
-            if (page != null) {
                 ReadRequest rest = createRead(blockOffset, remainingBytes, page, read.accessFlags);
                 rest.complete = true;
-                reads.addFirst(rest);
+                view.limit(read.length).position(read.length - remainingBytes);
+                try {
+                    page.createView(remainingBytes).put(view);
+                } catch (OutOfMemoryError e) {
+                    reads.add(0, rest);
+                    discardReads(-1);
+                    throw e;
+                }
+                discardReads(read.getEndOffset());
+                reads.add(0, rest);
+            } else if (remainingBytes == 0) {
+                discardReads(read.getEndOffset());
             }
             session.readAhead.submitReads();
             connection.sendBatch();
@@ -226,7 +230,7 @@ final class ReadPipeline extends BufferHolder {
                     session.readAhead.removeReader(this);
                     submitFirstRead(blockOffset, callEndOffset, verify);
                 }
-                ReadRequest read = reads.getFirst();
+                ReadRequest read = reads.get(0);
                 if (read.isUnmapped()) {
                     loadUnmappedPages(read, blockOffset);
                     continue;
@@ -236,14 +240,17 @@ final class ReadPipeline extends BufferHolder {
                 submitFollowingReads(read, callEndOffset);
                 awaitReply(read);
                 if (read.failure == null) {
-                    current = read;
                     view = requireNonNull(read.buffer).createView(read.length);
+                    current = read;
                     connection.sendBatch();
                     return;
                 }
                 discardReads(-1);
                 if (!read.speculative && !read.failure.equals(RequestFailure.CONNECTION_LOST)) {
-                    throw read.failure.toException();
+                    // The range was acknowledged, so a node that calls it invalid has lost it.
+                    throw read.failure.code == ErrorCode.INVALID_REQUEST && connection.isUsable()
+                            ? new DataUnavailableException(read.failure.message)
+                            : read.failure.toException();
                 }
             }
         } finally {
@@ -284,7 +291,7 @@ final class ReadPipeline extends BufferHolder {
                 Math.min(read.getEndOffset() - blockOffset, Math.max(PAGE_BYTES, Integer.highestOneBit(shareBytes)));
         TransferBuffer pages = read.failure == null ? memory.awaitBuffer(this, session.readPool, maxBytes) : null;
         // The wait may have evicted this stream.
-        if (pages == null || !read.equals(reads.peekFirst())) {
+        if (pages == null || reads.indexOf(read) != 0) {
             if (pages != null) {
                 pages.release();
             }
@@ -295,9 +302,9 @@ final class ReadPipeline extends BufferHolder {
         copy.complete = true;
         boolean exhausted = copy.getEndOffset() == read.getEndOffset();
         if (exhausted) {
-            reads.removeFirst();
+            reads.remove(0);
         }
-        reads.addFirst(copy);
+        reads.add(0, copy);
         boolean copied = false;
         memory.lock.unlock();
         try {
@@ -404,7 +411,7 @@ final class ReadPipeline extends BufferHolder {
     }
 
     private long getNextOffset(long defaultOffset) {
-        return reads.isEmpty() ? defaultOffset : reads.getLast().getEndOffset();
+        return reads.isEmpty() ? defaultOffset : reads.get(reads.size() - 1).getEndOffset();
     }
 
     private boolean trySubmitRead(long offset, int bytes, int flags) {
@@ -419,12 +426,20 @@ final class ReadPipeline extends BufferHolder {
     private ReadRequest addRead(long offset, int length, TransferBuffer buffer, int flags) {
         ReadRequest read = createRead(offset, length, buffer, flags);
         read.flags = flags | session.unmappedPool.recordRequest(file.id);
-        reads.addLast(read);
+        reads.add(read);
         return read;
     }
 
+    /** Takes ownership of {@code buffer}, and makes room for the result in {@link #reads}. */
     private ReadRequest createRead(long offset, int length, TransferBuffer buffer, int flags) {
-        ReadRequest read = new ReadRequest(session, flags);
+        ReadRequest read;
+        try {
+            reads.ensureCapacity(reads.size() + 1);
+            read = new ReadRequest(session, flags);
+        } catch (OutOfMemoryError e) {
+            buffer.release();
+            throw e;
+        }
         read.fileId = file.id;
         read.offset = offset;
         read.length = length;
@@ -454,8 +469,8 @@ final class ReadPipeline extends BufferHolder {
         current = null;
         view = NO_BYTES;
         verifiedOffset = -1;
-        while (!reads.isEmpty() && !reads.getFirst().containsOffset(keptOffset)) {
-            ReadRequest read = reads.removeFirst();
+        while (!reads.isEmpty() && !reads.get(0).containsOffset(keptOffset)) {
+            ReadRequest read = reads.remove(0);
             heldBytes -= read.getChargedBytes();
             read.discard();
         }

@@ -22,9 +22,16 @@ class Request {
     @Nullable
     TransferBuffer buffer;
 
-    /** The header as it was last sent. */
+    /** The header as it was sent, or null while the request is unsent. */
     @Nullable
     FrameHeader sentHeader;
+
+    /** The neighbors in the {@link RequestQueue}. */
+    @Nullable
+    Request previous;
+
+    @Nullable
+    Request next;
 
     boolean complete;
     ByteBuffer replyBody = EMPTY_BODY;
@@ -44,17 +51,28 @@ class Request {
     /** Runs on the receiving thread, without the lock, before a reply with {@code successBody} completes the request. */
     void prepareSuccess(ByteBuffer successBody) {}
 
-    /** Runs once, on the receiving thread, when no thread accesses the buffer for this request. Must not block. */
+    /** Runs with the lock before an error reply completes the request. It is repeated after an OutOfMemoryError. */
+    void prepareFailure() {}
+
+    /**
+     * Runs once, when no thread accesses the buffer for this request. Must not block, and must update all state before
+     * its first allocation: an OutOfMemoryError skips the rest.
+     */
     void onComplete() {}
 
     /** Returns whether the request is sent again after a reconnection; otherwise it fails. */
     boolean isReplayable() {
-        return type != MessageType.CREATE_SEGMENT
-                && type != MessageType.CONFIRM_SEGMENT
-                && type != MessageType.RELEASE_SEGMENT
-                && type != MessageType.UPDATE_GRANT
-                && !attachesSession()
-                && type != MessageType.PING;
+        return !managesConnection();
+    }
+
+    /** Returns whether the request concerns only the current transport. */
+    final boolean managesConnection() {
+        return type == MessageType.CREATE_SEGMENT
+                || type == MessageType.CONFIRM_SEGMENT
+                || type == MessageType.RELEASE_SEGMENT
+                || type == MessageType.UPDATE_GRANT
+                || attachesSession()
+                || type == MessageType.PING;
     }
 
     final boolean attachesSession() {

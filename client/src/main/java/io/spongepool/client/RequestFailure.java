@@ -14,6 +14,9 @@ final class RequestFailure {
     static final RequestFailure CONNECTION_LOST =
             new RequestFailure(null, "The connection to the Spongepool node was lost");
 
+    static final RequestFailure SESSION_CLOSED =
+            new RequestFailure(ErrorCode.INVALID_REQUEST, NodeSession.CLOSED_MESSAGE);
+
     final @Nullable ErrorCode code;
     final String message;
 

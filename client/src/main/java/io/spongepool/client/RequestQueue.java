@@ -5,21 +5,23 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A connection's unanswered requests, in order, and the protocol's windows on them. Guarded by the connection's lock. */
+/**
+ * A connection's unanswered requests, in order, and the protocol's windows on them. The requests are the nodes of one
+ * linked list, so no method allocates. Guarded by the connection's lock.
+ */
 final class RequestQueue {
     /** Kept free for the requests that manage the connection. */
     private static final int RESERVED_REQUESTS = 8;
 
-    private final Deque<Request> unsentRequests = new ArrayDeque<>();
-    private final Map<Long, Request> sentRequests = new LinkedHashMap<>();
+    /** The sent requests precede the unsent ones. */
+    private @Nullable Request head;
+
+    private @Nullable Request firstUnsent;
+    private @Nullable Request tail;
+    private int sentCount;
+    private int unsentCount;
     private long nextRequestId = 1;
     private long unsentTransferBytes;
     private int sentAppendBytes;
@@ -27,20 +29,24 @@ final class RequestQueue {
     private int sentFrameBytes;
 
     void addLast(Request request) {
-        unsentRequests.addLast(assignId(request));
+        insertUnsent(request, null);
     }
 
     /** Queues a request that manages the connection. */
     void addFirst(Request request) {
-        unsentRequests.addFirst(assignId(request));
+        insertUnsent(request, firstUnsent);
+    }
+
+    boolean isEmpty() {
+        return head == null;
     }
 
     int getSentCount() {
-        return sentRequests.size();
+        return sentCount;
     }
 
     int getUnsentCount() {
-        return unsentRequests.size();
+        return unsentCount;
     }
 
     /** Returns the file bytes of the unsent requests. */
@@ -56,12 +62,12 @@ final class RequestQueue {
     /** Returns the next request if the windows have room for it. */
     @Nullable
     Request peekSendable() {
-        Request request = unsentRequests.peekFirst();
+        Request request = firstUnsent;
         if (request == null || request.type == MessageType.PING) {
             return request;
         }
         int sentBytes = request.type == MessageType.APPEND ? sentAppendBytes : sentReadBytes;
-        return sentRequests.size() < ProtocolLimits.MAX_PENDING_REQUESTS - RESERVED_REQUESTS
+        return sentCount < ProtocolLimits.MAX_PENDING_REQUESTS - RESERVED_REQUESTS
                         && sentBytes + request.length <= ProtocolLimits.WINDOW_BYTES
                 ? request
                 : null;
@@ -69,53 +75,88 @@ final class RequestQueue {
 
     /** Records that the next request is sent with {@code header}. */
     void markSent(FrameHeader header) {
-        Request request = unsentRequests.removeFirst();
-        unsentTransferBytes -= request.length;
+        Request request = requireNonNull(firstUnsent);
+        firstUnsent = request.next;
+        chargeUnsent(request, -1);
         request.sentHeader = header;
-        sentRequests.put(request.id, request);
         chargeWindow(request, 1);
     }
 
+    /** Most replies are for one of the oldest requests. */
     @Nullable
     Request findSent(long requestId) {
-        return sentRequests.get(requestId);
+        for (Request request = head; request != null && request.sentHeader != null; request = request.next) {
+            if (request.id == requestId) {
+                return request;
+            }
+        }
+        return null;
     }
 
     void completeSent(Request request, @Nullable RequestFailure failure) {
-        sentRequests.remove(request.id);
+        removeRequest(request);
         chargeWindow(request, -1);
         completeRequest(request, failure);
     }
 
     /**
      * Empties the windows of a lost connection. If {@code replay} is set, replayable requests are queued again in their
-     * order. The others fail with {@code failure}.
+     * order. The others fail with {@code failure}. Idempotent.
      */
     void resetWindows(boolean replay, RequestFailure failure) {
-        List<Request> requests = new ArrayList<>(sentRequests.values());
-        requests.addAll(unsentRequests);
-        sentRequests.clear();
-        unsentRequests.clear();
-        unsentTransferBytes = 0;
-        sentAppendBytes = 0;
-        sentReadBytes = 0;
-        sentFrameBytes = 0;
-        for (Request request : requests) {
-            if (replay && request.isReplayable()) {
-                addLast(request);
-            } else {
+        for (Request request = head; request != null && request.sentHeader != null; request = request.next) {
+            chargeWindow(request, -1);
+            request.sentHeader = null;
+            chargeUnsent(request, 1);
+        }
+        firstUnsent = head;
+        for (Request request = head; request != null; ) {
+            Request next = request.next;
+            if (!replay || !request.isReplayable()) {
+                removeRequest(request);
+                chargeUnsent(request, -1);
                 completeRequest(request, failure);
             }
+            request = next;
         }
     }
 
-    private Request assignId(Request request) {
+    /** Inserts {@code request} before {@code next}, which is the first unsent request, or null for the end. */
+    private void insertUnsent(Request request, @Nullable Request next) {
         request.id = nextRequestId++;
-        unsentTransferBytes += request.length;
-        return request;
+        linkRequests(next == null ? tail : next.previous, request);
+        linkRequests(request, next);
+        firstUnsent = firstUnsent == null || next != null ? request : firstUnsent;
+        chargeUnsent(request, 1);
+    }
+
+    private void removeRequest(Request request) {
+        firstUnsent = request.equals(firstUnsent) ? request.next : firstUnsent;
+        linkRequests(request.previous, request.next);
+        request.previous = null;
+        request.next = null;
+    }
+
+    private void linkRequests(@Nullable Request previous, @Nullable Request next) {
+        if (previous == null) {
+            head = next;
+        } else {
+            previous.next = next;
+        }
+        if (next == null) {
+            tail = previous;
+        } else {
+            next.previous = previous;
+        }
+    }
+
+    private void chargeUnsent(Request request, int sign) {
+        unsentCount += sign;
+        unsentTransferBytes += (long) sign * request.length;
     }
 
     private void chargeWindow(Request request, int sign) {
+        sentCount += sign;
         sentFrameBytes +=
                 sign * (FrameHeader.BYTES + requireNonNull(request.sentHeader).bodyLength());
         if (request.type == MessageType.APPEND) {
@@ -128,6 +169,10 @@ final class RequestQueue {
     static void completeRequest(Request request, @Nullable RequestFailure failure) {
         request.failure = failure;
         request.complete = true;
-        request.onComplete();
+        try {
+            request.onComplete();
+        } catch (OutOfMemoryError e) {
+            // Only follow-up requests allocate, and the next tick or call submits those.
+        }
     }
 }

@@ -20,7 +20,11 @@ final class Segment {
     /** The index in the node's table of the connection, or -1 for private memory. */
     final int sharedIndex;
 
-    /** Whether the connection that shared the memory is lost. Its node may still access it, so nothing is allocated. */
+    /** The request that returns a shared segment to the node, allocated in advance. */
+    @Nullable
+    Request releaseRequest;
+
+    /** Whether nothing is allocated any more, as after the loss of the connection, whose node may still access the memory. */
     boolean retired;
 
     /** Whether a read of {@link #file} has failed. Nothing is allocated, so the segment is freed as an idle one. */

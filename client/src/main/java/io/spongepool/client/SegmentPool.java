@@ -1,7 +1,6 @@
 package io.spongepool.client;
 
 import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Segments that are interchangeable. Guarded by the memory's lock. */
@@ -9,7 +8,7 @@ class SegmentPool {
     final ClientMemory memory;
 
     /** Those that may be allocated from, lowest first so that the last ones become empty. */
-    final List<Segment> segments = new ArrayList<>();
+    final ArrayList<Segment> segments = new ArrayList<>();
 
     SegmentPool(ClientMemory memory) {
         this.memory = memory;
@@ -20,7 +19,12 @@ class SegmentPool {
         for (int index = 0; index < segments.size(); index++) {
             int startPage = segments.get(index).allocatePages(pageCount);
             if (startPage >= 0) {
-                return new TransferBuffer(session, segments.get(index), startPage, pageCount);
+                try {
+                    return new TransferBuffer(session, segments.get(index), startPage, pageCount);
+                } catch (OutOfMemoryError e) {
+                    segments.get(index).releasePages(startPage, pageCount);
+                    throw e;
+                }
             }
         }
         return null;

@@ -1,5 +1,7 @@
 package io.spongepool.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
@@ -7,13 +9,9 @@ import io.spongepool.protocol.ProtocolVersion;
 import io.spongepool.protocol.WireText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.Paths;
-import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,10 +66,18 @@ class SharedSegmentPool extends SegmentPool {
                 && connection.getVersion() >= ProtocolVersion.SEGMENTS_VERSION
                 && !isRefused()
                 && reserveSegment()) {
-            pendingCount++;
             int index = session.segmentIndexes.nextClearBit(0);
-            session.segmentIndexes.set(index);
-            connection.submitRequest(new CreateRequest(index));
+            CreateRequest request;
+            try {
+                segments.ensureCapacity(segments.size() + pendingCount + 1);
+                request = new CreateRequest(index);
+                session.segmentIndexes.set(index);
+            } catch (OutOfMemoryError e) {
+                finishReservation(null);
+                throw e;
+            }
+            pendingCount++;
+            connection.submitRequest(request);
             connection.scheduleSend();
         }
         return isGrowing();
@@ -79,7 +85,8 @@ class SharedSegmentPool extends SegmentPool {
 
     /** Stops sharing, because shared memory belongs to one connection. Buffers keep their contents. */
     void retireSegments() {
-        for (Segment segment : new ArrayList<>(segments)) {
+        for (int index = segments.size() - 1; index >= 0; index--) {
+            Segment segment = segments.get(index);
             segment.retired = true;
             if (segment.isEmpty()) {
                 freeSegment(segment);
@@ -93,7 +100,7 @@ class SharedSegmentPool extends SegmentPool {
     void freeSegment(Segment segment) {
         super.freeSegment(segment);
         if (!segment.retired) {
-            releaseIndex(segment.sharedIndex);
+            releaseIndex(requireNonNull(segment.releaseRequest));
         }
     }
 
@@ -128,20 +135,20 @@ class SharedSegmentPool extends SegmentPool {
         return refused && System.nanoTime() - refusalNanos < RETRY_NANOS;
     }
 
-    private void releaseIndex(int index) {
-        session.segmentIndexes.clear(index);
-        submitSegmentRequest(MessageType.RELEASE_SEGMENT, index);
+    private void releaseIndex(Request releaseRequest) {
+        session.segmentIndexes.clear(releaseRequest.sharedOffset / ProtocolLimits.SEGMENT_BYTES);
+        submitSegmentRequest(releaseRequest);
     }
 
-    private void submitSegmentRequest(MessageType type, int index) {
-        Request request = new Request(type);
-        request.sharedOffset = index * ProtocolLimits.SEGMENT_BYTES;
+    private void submitSegmentRequest(Request request) {
         connection.submitRequest(request);
         connection.scheduleSend();
     }
 
     private final class CreateRequest extends Request {
         private final int index;
+        private final Request confirmRequest = new Request(MessageType.CONFIRM_SEGMENT);
+        private final Request releaseRequest = new Request(MessageType.RELEASE_SEGMENT);
         private @Nullable Segment segment;
 
         CreateRequest(int index) {
@@ -149,15 +156,18 @@ class SharedSegmentPool extends SegmentPool {
             this.index = index;
             flags = createFlags;
             sharedOffset = index * ProtocolLimits.SEGMENT_BYTES;
+            confirmRequest.sharedOffset = sharedOffset;
+            releaseRequest.sharedOffset = sharedOffset;
         }
 
         @Override
         void prepareSuccess(ByteBuffer path) {
             try {
                 segment = openSegment(Paths.get(WireText.decodeText(path)), index);
-            } catch (IOException | InvalidPathException e) {
-                Logger.getLogger(SharedSegmentPool.class.getName())
-                        .log(Level.FINE, "Cannot map the node's shared memory; transfers stay on the stream", e);
+                segment.releaseRequest = releaseRequest;
+            } catch (IOException | RuntimeException e) {
+                // Transfers stay on the stream. This is not logged, since the JDK's logging fails for good without a
+                // descriptor.
             }
         }
 
@@ -165,15 +175,19 @@ class SharedSegmentPool extends SegmentPool {
         void onComplete() {
             pendingCount--;
             finishReservation(segment);
-            if (segment != null) {
-                submitSegmentRequest(MessageType.CONFIRM_SEGMENT, index);
-            } else if (failure == null) {
-                unmappable = true;
-                releaseIndex(index);
-            } else {
+            if (failure != null) {
                 session.segmentIndexes.clear(index);
                 refused = true;
                 refusalNanos = System.nanoTime();
+                if (segment != null) {
+                    segment.retired = true;
+                    freeSegment(segment);
+                }
+            } else if (segment != null) {
+                submitSegmentRequest(confirmRequest);
+            } else {
+                unmappable = true;
+                releaseIndex(releaseRequest);
             }
             if (failure == null && createFlags != FrameHeader.WRITABLE) {
                 session.readAhead.submitReads();

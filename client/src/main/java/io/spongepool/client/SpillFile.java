@@ -79,18 +79,19 @@ public final class SpillFile {
      */
     public void delete() throws IOException {
         NodeFile part;
+        boolean firstCall;
         synchronized (this) {
-            if (state == State.DELETED) {
-                return;
-            }
+            firstCall = state != State.DELETED;
             state = State.DELETED;
             part = nodePart;
         }
-        if (localPart.delete()) {
-            session.reportUsage();
-        }
+        boolean shrunk = firstCall && localPart.delete();
+        // Idempotent, so a call that an OutOfMemoryError has ended can be repeated.
         if (part != null) {
             part.delete();
+        }
+        if (shrunk) {
+            session.reportUsage();
         }
     }
 

@@ -143,10 +143,11 @@ public final class SpillInputStream extends InputStream implements ReadableByteC
 
     private void copyLocalBytes(ByteBuffer target, int length) throws IOException {
         byte[] bytes = new byte[Math.min(length, LocalWriter.MIN_UNBUFFERED_BYTES)];
-        for (int index = 0; index < length; index += bytes.length) {
+        for (int index = 0; index < length; ) {
             int count = Math.min(bytes.length, length - index);
             localReader.readBytes(position + index, bytes, 0, count);
             target.put(bytes, 0, count);
+            index += count;
         }
     }
 

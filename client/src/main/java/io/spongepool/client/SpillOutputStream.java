@@ -113,9 +113,13 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
         boolean whole = false;
         try {
             checkFailure();
-            flushLocalBytes(true);
-            if (nodeOutput != null) {
-                nodeOutput.sealFile();
+            try {
+                flushLocalBytes(true);
+            } finally {
+                // Also after a refusal of the buffered bytes, a part of which the node may have stored.
+                if (nodeOutput != null) {
+                    nodeOutput.sealFile();
+                }
             }
             whole = true;
         } catch (IOException e) {
@@ -124,7 +128,7 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
             }
         } finally {
             if (localWriter != null) {
-                localWriter.releaseBuffer();
+                localWriter.discardBuffer();
                 localWriter = null;
             }
             file.finishWriting(whole);
@@ -172,6 +176,9 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
     private void recordFailure(Throwable cause) {
         if (nodeOutput == null) {
             failure = cause;
+        }
+        if (localWriter != null) {
+            localWriter.discardBuffer();
         }
     }
 

@@ -15,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,7 @@ public final class SpillSession implements Closeable {
 
     private final @Nullable ClientMemory memory;
     private final AtomicLong nextFileId = new AtomicLong(1);
-    private final Thread registrar = new Registrar();
+    private final ConnectionResources resources;
     private volatile @Nullable NodeSession node;
     private volatile boolean closed;
 
@@ -60,6 +59,7 @@ public final class SpillSession implements Closeable {
         this.socket = socket;
         this.taskName = taskName;
         this.memory = memory;
+        resources = new ConnectionResources(memory);
         randomBytes = RandomBytes.readBytes(6 * Long.BYTES);
         String namePrefix = InitialGrant.formatSegmentPrefix(randomBytes.getLong(0), randomBytes.getLong(8))
                 + Long.toHexString(randomBytes.getLong(32))
@@ -82,7 +82,7 @@ public final class SpillSession implements Closeable {
      * Opens a session on the node at {@code socket}. It waits for the node only if that grants no bytes in advance.
      *
      * @param taskName the name that operators see, of at most 1,024 bytes; it need not be unique
-     * @throws NodeUnavailableException at once if no node listens, or after a wait of 5 seconds
+     * @throws NodeUnavailableException at once if no node listens or this process cannot start two threads, or after a wait of 5 seconds
      */
     public static SpillSession open(Path socket, String taskName) throws IOException {
         // An invalid limit must fail this call and not a later one.
@@ -100,10 +100,13 @@ public final class SpillSession implements Closeable {
         }
         SpillSession session = new SpillSession(socket, taskName, memory);
         if (session.store.getLimitBytes() > 0 && isNodeListening(socket)) {
-            session.registrar.start();
+            Runnable registrar = session.new Registrar();
+            session.resources.reserve();
+            session.resources.receivingThread.execute(registrar);
         } else {
             NodeSession node = session.createNodeSession();
             session.node = node;
+            session.resources.reserve();
             node.registerAndWait();
         }
         return session;
@@ -164,10 +167,14 @@ public final class SpillSession implements Closeable {
             closed = true;
             current = node;
         }
-        store.close();
-        LockSupport.unpark(registrar);
-        if (current != null) {
-            current.close();
+        try {
+            store.close();
+        } finally {
+            if (current == null) {
+                resources.receivingThread.unpark();
+            } else {
+                current.close();
+            }
         }
     }
 
@@ -212,7 +219,7 @@ public final class SpillSession implements Closeable {
     void extendGrantEarly() {
         NodeSession current = node;
         if (current == null && store.needsConnection()) {
-            LockSupport.unpark(registrar);
+            resources.receivingThread.unpark();
         } else if (current != null && store.isGrantRunningOut()) {
             current.grants.requestGrant();
         }
@@ -227,7 +234,11 @@ public final class SpillSession implements Closeable {
     }
 
     private NodeSession createNodeSession() {
-        return new NodeSession(this, memory == null ? ClientMemory.getInstance() : memory);
+        return new NodeSession(this, getMemory(), resources);
+    }
+
+    private ClientMemory getMemory() {
+        return memory == null ? ClientMemory.getInstance() : memory;
     }
 
     /** Returns whether a process has the node's listen pipe open. Unlike a handshake, it cannot wait for that process. */
@@ -255,30 +266,35 @@ public final class SpillSession implements Closeable {
         readEnd.close();
     }
 
-    /** Registers the session with its node, off the task's threads. */
-    private final class Registrar extends Thread {
-        Registrar() {
-            super("spongepool-register");
-            setDaemon(true);
-        }
-
+    /** Registers the session with its node, on the thread that then receives the replies. */
+    private final class Registrar implements Runnable {
         @Override
         public void run() {
-            LockSupport.parkNanos(REGISTRATION_DELAY_NANOS);
-            if (!closed && tryStartNode()) {
-                return;
+            long pauseNanos = REGISTRATION_DELAY_NANOS;
+            while (!closed && node == null) {
+                ReservedThread.pauseThread(pauseNanos);
+                pauseNanos = ReservedThread.RETRY_NANOS;
+                try {
+                    if (!closed) {
+                        startNode();
+                    }
+                } catch (IOException | RuntimeException | Error e) {
+                    // The session is closed, or the next attempt may find enough heap.
+                }
             }
-            if (node == null && store.getWrittenBytes() >= MIN_REPORTED_BYTES) {
-                createNodeSession().reportClosedSession();
+            if (node == null) {
+                resources.release();
+                reportClosedSession();
             }
         }
 
-        private boolean tryStartNode() {
+        private void reportClosedSession() {
             try {
-                startNode();
-                return true;
-            } catch (IOException e) {
-                return false; // The session is closed.
+                if (store.getWrittenBytes() >= MIN_REPORTED_BYTES) {
+                    NodeSession.reportClosedSession(SpillSession.this, getMemory());
+                }
+            } catch (IOException | OutOfMemoryError e) {
+                // Only the node's metrics lack the session.
             }
         }
     }

@@ -8,10 +8,12 @@ import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.reflect.InvocationTargetException;
 import java.net.ProtocolFamily;
 import java.net.SocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.GatheringByteChannel;
@@ -20,8 +22,6 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,16 +29,21 @@ import org.jspecify.annotations.Nullable;
  * threads use them. Any thread may call {@link #close}, which ends every blocked call.
  */
 final class Transport {
-    private final List<Closeable> resources = new ArrayList<>();
+    /** At its first Unix socket, the JDK opens its sources of random bytes for good. They must not replace the pipes. */
+    private static final int FIRST_SOCKET_DESCRIPTOR_COUNT = 8;
+
+    private static volatile boolean socketsInitialized;
+
+    private final List<Closeable> resources = new ArrayList<>(8);
     private @Nullable ScatteringByteChannel input;
     private @Nullable GatheringByteChannel output;
     private @Nullable OutputStream uninterruptibleOutput;
     private boolean closed;
 
-    /** Connects over the node's pipes, or over its socket if it has none that this process can use. */
-    void connect(Path socket) throws IOException {
+    /** Connects over the node's pipes, or over its socket if it has none that this process can use. {@code scratch} is direct memory. */
+    void connect(Path socket, ByteBuffer scratch) throws IOException {
         try {
-            PipeHandshake.connect(this, PipeLayout.getDirectory(socket));
+            PipeHandshake.connect(this, PipeLayout.getDirectory(socket), scratch);
         } catch (IOException pipeFailure) {
             connectSocket(socket, pipeFailure);
         }
@@ -81,16 +86,16 @@ final class Transport {
         return closed;
     }
 
+    /** Never throws. */
     synchronized void close() {
         closed = true;
-        for (Closeable resource : resources) {
+        while (!resources.isEmpty()) {
             try {
-                resource.close();
-            } catch (IOException e) {
-                Logger.getLogger(Transport.class.getName()).log(Level.FINE, "Cannot close a descriptor", e);
+                resources.remove(resources.size() - 1).close();
+            } catch (IOException | RuntimeException | Error e) {
+                // A close cannot be repeated. The node closes its end when the session attaches again.
             }
         }
-        resources.clear();
     }
 
     private void connectSocket(Path socket, IOException pipeFailure) throws IOException {
@@ -100,16 +105,25 @@ final class Transport {
             address = (SocketAddress) Class.forName("java.net.UnixDomainSocketAddress")
                     .getMethod("of", Path.class)
                     .invoke(null, socket);
+            FileDescriptors.checkAvailable(socketsInitialized ? 0 : FIRST_SOCKET_DESCRIPTOR_COUNT);
             channel = (SocketChannel) SocketChannel.class
                     .getMethod("open", ProtocolFamily.class)
                     .invoke(null, StandardProtocolFamily.valueOf("UNIX"));
-        } catch (ReflectiveOperationException e) {
+        } catch (ReflectiveOperationException | IOException e) {
+            if (e instanceof InvocationTargetException && e.getCause() instanceof Error) {
+                throw (Error) e.getCause();
+            }
             // Java has Unix sockets from version 16.
             throw new IOException("Cannot connect over its pipes: " + pipeFailure, pipeFailure);
         }
+        recordSocketInitialization();
         registerResource(channel).setOption(StandardSocketOptions.SO_SNDBUF, ProtocolLimits.MAX_TRANSFER_BYTES);
         channel.connect(address);
         input = channel;
         output = channel;
+    }
+
+    private static void recordSocketInitialization() {
+        socketsInitialized = true;
     }
 }

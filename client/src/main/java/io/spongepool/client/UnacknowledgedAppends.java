@@ -10,7 +10,6 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +23,16 @@ final class UnacknowledgedAppends {
     private final boolean keepsRefusedBytes;
 
     /** The failed appends whose bytes go to the overflow stream, in any order. */
-    private final List<AppendRequest> refusedAppends = new ArrayList<>(0);
+    private final ArrayList<AppendRequest> refusedAppends = new ArrayList<>(0);
 
     private volatile @Nullable RequestFailure firstFailure;
     private volatile long acknowledgedOffset;
     private int pendingCount;
+
+    /** Whether {@link #acknowledgedOffset} is final. The node may still store the pending appends, up to {@link #storedOffset}. */
+    private boolean frozen;
+
+    private long storedOffset;
 
     UnacknowledgedAppends(NodeFile file, boolean keepsRefusedBytes) {
         this.file = file;
@@ -63,8 +67,18 @@ final class UnacknowledgedAppends {
         return bytes;
     }
 
-    /** Takes ownership of {@code buffer}. {@code endChecksum} is that of the partial block at the append's end. */
+    /** Makes the acknowledged length final, and returns it. */
+    long freezeAcknowledgedOffset() {
+        frozen = true;
+        return acknowledgedOffset;
+    }
+
+    /** Takes ownership of {@code buffer}, unless it throws an OutOfMemoryError. {@code endChecksum} is that of the partial block at the append's end. */
     void submitAppend(long offset, @Nullable TransferBuffer buffer, int length, int flags, int endChecksum) {
+        if (keepsRefusedBytes) {
+            refusedAppends.ensureCapacity(refusedAppends.size() + pendingCount + 1);
+        }
+        AppendRequest request = new AppendRequest(offset, buffer, length, flags, endChecksum);
         if (buffer != null) {
             buffer.trimCapacity(length);
         }
@@ -76,7 +90,7 @@ final class UnacknowledgedAppends {
                 && System.nanoTime() - session.refusalExpiryNanos < 0) {
             firstFailure = session.refusal;
         }
-        AppendRequest request = new AppendRequest(offset, buffer, length, flags, endChecksum);
+        request.chargePending(1);
         if (firstFailure != null) {
             RequestQueue.completeRequest(request, firstFailure);
         } else {
@@ -96,17 +110,27 @@ final class UnacknowledgedAppends {
         }
     }
 
-    /** Seals the file after a failure, when no append is pending. Call it without the lock. */
+    /** Seals the file after a failure, once no append is pending. Idempotent. Call it without the lock. */
     void sealAcknowledgedBytes() throws IOException {
-        Request request = new Request(MessageType.APPEND);
-        request.flags = FrameHeader.SEAL;
-        request.fileId = file.id;
-        request.offset = acknowledgedOffset;
         memory.lock.lock();
         try {
             file.checkUsable();
-            if (acknowledgedOffset > 0) {
-                session.connection.awaitReply(request);
+            awaitReplies();
+            if (storedOffset == 0) {
+                return;
+            }
+            Request request = new Request(MessageType.APPEND);
+            request.flags = FrameHeader.SEAL;
+            request.fileId = file.id;
+            request.offset = storedOffset;
+            session.connection.submitRequest(request);
+            // A delete waits for the stream's lock, so it must end this wait.
+            while (!request.complete) {
+                session.connection.awaitProgress();
+                file.checkUsable();
+            }
+            if (request.failure != null) {
+                throw request.failure.toException();
             }
         } finally {
             memory.lock.unlock();
@@ -132,10 +156,10 @@ final class UnacknowledgedAppends {
     }
 
     void discardRefusedBytes() {
-        for (AppendRequest request : refusedAppends) {
-            requireNonNull(request.buffer).release();
+        while (!refusedAppends.isEmpty()) {
+            requireNonNull(refusedAppends.remove(refusedAppends.size() - 1).buffer)
+                    .release();
         }
-        refusedAppends.clear();
     }
 
     private static byte[] copyPayload(Request request) {
@@ -153,7 +177,8 @@ final class UnacknowledgedAppends {
 
     private void recordAcknowledgment(AppendRequest request) {
         long endOffset = request.offset + request.length;
-        if (endOffset > acknowledgedOffset) {
+        storedOffset = Math.max(storedOffset, endOffset);
+        if (endOffset > acknowledgedOffset && !frozen) {
             session.acknowledgedBytes += BlockFormat.toPosition(endOffset) - BlockFormat.toPosition(acknowledgedOffset);
             acknowledgedOffset = endOffset;
             file.tailChecksum = request.endChecksum;
@@ -171,13 +196,19 @@ final class UnacknowledgedAppends {
             this.length = length;
             this.flags = flags;
             this.endChecksum = endChecksum;
-            chargePending(1);
         }
 
         /** The replay of a first append would create a deleted file again. */
         @Override
         boolean isReplayable() {
             return !file.deleted;
+        }
+
+        @Override
+        void prepareFailure() {
+            if (firstFailure == null && file.unconfirmedBytes > 0 && file.isUsable()) {
+                file.refusedPayload = copyPayload(this);
+            }
         }
 
         @Override
@@ -194,11 +225,9 @@ final class UnacknowledgedAppends {
                 }
                 if (file.unconfirmedBytes == 0) {
                     firstFailure = failure;
-                } else if (file.isUsable()) {
-                    file.refusedPayload = copyPayload(this);
                 }
             }
-            if (buffer != null && failure != null && hasRefusedBytes() && file.isUsable()) {
+            if (buffer != null && failure != null && hasRefusedBytes() && file.isUsable() && !frozen) {
                 refusedAppends.add(this);
             } else if (buffer != null) {
                 buffer.release();

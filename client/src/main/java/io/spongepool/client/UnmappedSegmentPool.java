@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +74,8 @@ final class UnmappedSegmentPool extends SharedSegmentPool {
     }
 
     void freeIdleSegments() {
-        for (Segment segment : new ArrayList<>(segments)) {
+        for (int index = segments.size() - 1; index >= 0; index--) {
+            Segment segment = segments.get(index);
             if (segment.isIdleFor(ClientMemory.IDLE_SEGMENT_NANOS)) {
                 freeSegment(segment);
             }
@@ -97,6 +97,9 @@ final class UnmappedSegmentPool extends SharedSegmentPool {
 
     @Override
     Segment openSegment(Path path, int index) throws IOException {
+        if (!FileDescriptors.isUsageBelow(FileDescriptors.PREFERRED_DIVISOR)) {
+            throw new IOException("The process uses half of its descriptor limit");
+        }
         return new Segment(this, BufferHolder.NO_BYTES, FileChannel.open(path), index);
     }
 
@@ -114,7 +117,7 @@ final class UnmappedSegmentPool extends SharedSegmentPool {
         memory.unmappedSegmentCount--;
         try {
             requireNonNull(segment.file).close();
-        } catch (IOException e) {
+        } catch (IOException | OutOfMemoryError e) {
             // The descriptor is closed in any case.
         }
     }

@@ -67,6 +67,26 @@ class DeferredCloserTest {
         awaitRequest(MessageType.CLOSE_SESSION);
     }
 
+    @Test
+    void repeatsDeferredCloseThatNodeHasRefused() {
+        healthyNode.refusedAttachmentCount.set(2);
+        DeferredCloser.closeLater(healthyNode.socket, createIdentity(BLOCKED_CLOSE_COUNT));
+        awaitRequest(MessageType.CLOSE_SESSION);
+    }
+
+    @Test
+    void closesSessionWhoseConnectionHasEnded() throws IOException {
+        NodeConnection connection =
+                SpillSession.open(healthyNode.socket, "task").startNode().connection;
+        connection.lock.lock();
+        try {
+            connection.terminate(new RequestFailure(null, "no reply"));
+        } finally {
+            connection.lock.unlock();
+        }
+        awaitRequest(MessageType.CLOSE_SESSION);
+    }
+
     private void awaitRequest(MessageType type) {
         await().atMost(DETACHED_TIMEOUT)
                 .until(() -> healthyNode.listRequestTypes().contains(type));

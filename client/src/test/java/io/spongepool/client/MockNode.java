@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 
@@ -36,6 +37,12 @@ final class MockNode implements Closeable {
 
     /** Appends that end beyond this offset are refused. */
     volatile int maxFileBytes = Integer.MAX_VALUE;
+
+    /** The number of the next attachments that are refused, as at a limit on connections. */
+    final AtomicInteger refusedAttachmentCount = new AtomicInteger();
+
+    /** Whether reads get INVALID_REQUEST, as from a node whose log lacks the file's seal. */
+    volatile boolean rejectsReads;
 
     /** Returns the offset from which a read is served. */
     volatile Function<FrameHeader, Long> offsetSelector = FrameHeader::offset;
@@ -133,10 +140,13 @@ final class MockNode implements Closeable {
                 ? storedBytes.slice(offsetSelector.apply(request).intValue(), request.length())
                 : new SessionReply(TierBytes.ZERO, processVisible).encode();
         boolean refused = request.type() == MessageType.APPEND && request.offset() + request.length() > maxFileBytes;
+        refused |= request.type() == MessageType.ATTACH_SESSION && refusedAttachmentCount.getAndDecrement() > 0;
+        boolean rejected = rejectsReads && request.type() == MessageType.READ;
+        reply = rejected ? StandardCharsets.UTF_8.encode("File 1 is not sealed") : reply;
         reply = refused ? StandardCharsets.UTF_8.encode("No tier has room") : reply;
         connection.write(FrameHeader.createReply(
-                        refused ? MessageType.ERROR : MessageType.SUCCESS,
-                        refused ? ErrorCode.NO_SPACE.getCode() : 0,
+                        refused || rejected ? MessageType.ERROR : MessageType.SUCCESS,
+                        refused ? ErrorCode.NO_SPACE.getCode() : rejected ? ErrorCode.INVALID_REQUEST.getCode() : 0,
                         reply.remaining(),
                         request.requestId())
                 .encode(ByteBuffer.allocate(FrameHeader.BYTES))

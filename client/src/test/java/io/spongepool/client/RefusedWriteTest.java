@@ -3,6 +3,8 @@ package io.spongepool.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spongepool.protocol.FrameHeader;
+import io.spongepool.protocol.InitialGrant;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -80,6 +82,62 @@ class RefusedWriteTest {
         output.write(expected, 0, MIB + 1);
         assertThatThrownBy(output::close).isInstanceOf(CapacityExceededException.class);
         assertThatThrownBy(file::openInputStream).isInstanceOf(DataUnavailableException.class);
+    }
+
+    @Test
+    void sealsFileWhoseBufferedBytesAreRefusedAtClose(@TempDir Path directory) throws IOException {
+        session.close();
+        Files.writeString(
+                InitialGrant.getFile(node.socket).toPath(),
+                new InitialGrant(Segment.PAGE_BYTES, List.of(directory.toString())).formatText());
+        session = SpillSession.open(node.socket, "task", memory);
+        // With this many streams, the buffered bytes need several appends.
+        for (int index = 0; index < 1000; index++) {
+            new NodeFile(session.startNode(), -index, 0).openOutputStream(null);
+        }
+        node.maxFileBytes = 16 << 10;
+        SpillFile file = session.createFile();
+        SpillOutputStream output = file.openOutputStream();
+        output.write(expected, 0, 31 << 10);
+        // As if other sessions had filled the window, so that each append waits for the previous one.
+        memory.pendingAppendBytes += memory.limitBytes;
+        assertThatThrownBy(output::close).isInstanceOf(CapacityExceededException.class);
+        memory.pendingAppendBytes -= memory.limitBytes;
+
+        assertThat(node.requests)
+                .anyMatch(request -> request.hasFlag(FrameHeader.SEAL) && request.offset() == 16 << 10);
+        assertThat(file.length()).isGreaterThan(Segment.PAGE_BYTES);
+        assertThat(file.openAcknowledgedInputStream()).hasBinaryContent(Arrays.copyOf(expected, (int) file.length()));
+    }
+
+    @Test
+    void deletesFileWhileItsCloseWaitsForNode() throws Exception {
+        node.maxFileBytes = 2 * MIB;
+        SpillFile file = session.createFile();
+        SpillOutputStream output = file.openOutputStream(new ByteArrayOutputStream());
+        writeAndSync(output);
+        Semaphore pings = new Semaphore(0);
+        Semaphore stall = new Semaphore(0);
+        node.delaysAppendReplies = true;
+        node.pingHandler = unansweredBytes -> {
+            pings.release();
+            stall.acquireUninterruptibly();
+            return false;
+        };
+        FutureTask<Void> close = new FutureTask<>(() -> {
+            output.close();
+            return null;
+        });
+        new Thread(close).start();
+        pings.acquire();
+        try {
+            file.delete();
+            close.get();
+            // A delete that waits for the node returns only at the session's timeout.
+            session.checkUsable();
+        } finally {
+            stall.release(Integer.MAX_VALUE);
+        }
     }
 
     @ParameterizedTest

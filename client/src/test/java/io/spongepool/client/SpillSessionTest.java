@@ -111,6 +111,16 @@ class SpillSessionTest {
     }
 
     @Test
+    void reportsRejectedReadAsLostData() throws IOException {
+        node.rejectsReads = true;
+        try (SpillSession session = SpillSession.open(node.socket, "task")) {
+            assertThatThrownBy(writeFile(session).openInputStream()::read)
+                    .isInstanceOf(DataUnavailableException.class)
+                    .hasMessage("File 1 is not sealed");
+        }
+    }
+
+    @Test
     void reportsVersionMismatch() {
         node.preamble = ProtocolVersion.encodePreamble().putChar(4, (char) 7).putChar(6, (char) 9);
         assertThatThrownBy(() -> SpillSession.open(node.socket, "task"))

@@ -252,6 +252,16 @@ class ShortCircuitTest {
         }
     }
 
+    @Test
+    void spillsWithinInitialGrantAfterNodeHasStopped() throws IOException {
+        startCluster(builder -> builder);
+        try (SpillSession session = openSession()) {
+            owner.stop();
+            verifyFile(writeFile(session, 1, 6 * MIB), 1, 6 * MIB);
+            assertThat(session.getStatistics().blockedNanos()).isZero();
+        }
+    }
+
     /** The part of the grant that is kept for small files must neither delay the refusal nor count as used space. */
     @Test
     @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
