@@ -3,10 +3,7 @@ package io.spongepool.cli;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.security.CredentialFiles;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,21 +45,8 @@ final class CredentialsCommand {
                         : "No rotation was in progress, so this step has retired no key.");
     }
 
-    private void completeStep(String nextStep) throws IOException {
-        transferOwnership(directory, directory);
+    private void completeStep(String nextStep) {
         System.out.println("Copy node.pem and trusted.pem from " + directory
                 + " to every worker and restart the nodes one at a time. " + nextStep);
-    }
-
-    /** Gives the private files to the owner of {@code reference}: the node could not read files that root wrote. */
-    static void transferOwnership(Path tlsDirectory, Path reference) throws IOException {
-        if (!System.getProperty("user.name").equals("root")) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(tlsDirectory.toRealPath(), 1)) {
-            for (Path path : paths.toList()) {
-                Files.setAttribute(path, "posix:owner", Files.getOwner(reference), LinkOption.NOFOLLOW_LINKS);
-            }
-        }
     }
 }

@@ -7,6 +7,7 @@ import io.spongepool.node.config.Settings;
 import io.spongepool.node.security.CredentialFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -64,12 +66,24 @@ final class InitCommand implements Callable<Integer> {
             System.out.println("Kept " + tlsDirectory);
         } else {
             CredentialFiles.generate(tlsDirectory);
-            CredentialsCommand.transferOwnership(tlsDirectory, directory);
+            transferOwnership(tlsDirectory, directory);
             System.out.println("Wrote " + tlsDirectory);
         }
         System.out.println("Review the configuration, copy " + directory
                 + " to every worker, and run there: spongepool node --config " + configFile);
         return 0;
+    }
+
+    /** Gives the private files to the owner of {@code reference}: the node could not read files that root wrote. */
+    private static void transferOwnership(Path tlsDirectory, Path reference) throws IOException {
+        if (!System.getProperty("user.name").equals("root")) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(tlsDirectory.toRealPath(), 1)) {
+            for (Path path : paths.toList()) {
+                Files.setAttribute(path, "posix:owner", Files.getOwner(reference), LinkOption.NOFOLLOW_LINKS);
+            }
+        }
     }
 
     private String createConfigText() {

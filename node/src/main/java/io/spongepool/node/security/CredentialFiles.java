@@ -63,6 +63,8 @@ public final class CredentialFiles {
                     + (Files.exists(nextFile) ? " is left from an earlier rotation" : " does not exist"));
         }
         Credentials.load(nextFile, directory.resolve(TRUSTED_FILE));
+        // A copy from another worker may belong to the user who made it.
+        PemFile.copyAccessRights(directory.resolve(NODE_FILE), nextFile, true);
         Files.move(nextFile, directory.resolve(NODE_FILE), StandardCopyOption.ATOMIC_MOVE);
     }
 

@@ -6,10 +6,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -19,7 +23,9 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +86,7 @@ final class PemFile {
         return blocks;
     }
 
-    /** Replaces {@code file} atomically, with mode 0600 and the owner of its directory. */
+    /** Replaces {@code file} atomically. It keeps its owner, group and mode. A new file gets those of {@code node.pem}, or else mode 0600 and the owner of its directory. */
     static void writeFile(Path file, @Nullable PrivateKey key, List<X509Certificate> certificates) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling(".");
         Path temporaryFile = Files.createTempFile(
@@ -95,13 +101,32 @@ final class PemFile {
             }
             Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             // A rotation by root must leave the files readable by the node's user.
-            Files.setOwner(temporaryFile, Files.getOwner(directory));
+            Path reference = Files.exists(file) ? file : file.resolveSibling(Credentials.NODE_FILE);
+            if (Files.exists(reference)) {
+                copyAccessRights(reference, temporaryFile, key != null);
+            } else {
+                Files.setOwner(temporaryFile, Files.getOwner(directory));
+            }
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (GeneralSecurityException e) {
             throw new IOException("Cannot encode a certificate for " + file, e);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
+    }
+
+    /** Copies the owner, group and mode, except that other users cannot read a {@code target} that {@code hasKey}. */
+    static void copyAccessRights(Path reference, Path target, boolean hasKey) throws IOException {
+        PosixFileAttributes attributes = Files.readAttributes(reference, PosixFileAttributes.class);
+        Set<PosixFilePermission> permissions = new HashSet<>(attributes.permissions());
+        if (hasKey) {
+            permissions.remove(PosixFilePermission.OTHERS_READ);
+        }
+        PosixFileAttributeView view =
+                Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        view.setGroup(attributes.group());
+        view.setPermissions(permissions);
+        view.setOwner(attributes.owner());
     }
 
     private static String formatBlock(String label, byte[] content) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -128,6 +129,23 @@ class CredentialsTest {
         assertThatIOException()
                 .isThrownBy(() -> CredentialFiles.finishRotation(directory))
                 .withMessageContaining("not activated");
+    }
+
+    @Test
+    void rotationKeepsOwnerGroupAndModeOfFiles() throws IOException {
+        List<Path> files = List.of(nodeFile, directory.resolve("trusted.pem"));
+        int id = System.getProperty("user.name").equals("root") ? 65534 : -1;
+        for (Path file : files) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+            // Without root, the id -1 changes nothing, and only the mode differs from that of a new file.
+            Files.setAttribute(file, "unix:uid", id);
+            Files.setAttribute(file, "unix:gid", id);
+        }
+        Map<String, Object> expected = Files.readAttributes(nodeFile, "unix:uid,gid,mode");
+        rotateCredentials();
+        for (Path file : files) {
+            assertThat(Files.readAttributes(file, "unix:uid,gid,mode")).isEqualTo(expected);
+        }
     }
 
     private void rotateCredentials() throws IOException {
