@@ -2,6 +2,7 @@ package io.spongepool.cli;
 
 import io.spongepool.client.AdminClient;
 import io.spongepool.core.status.HolderState;
+import io.spongepool.core.status.Metric;
 import io.spongepool.node.admin.StatusReport;
 import io.spongepool.node.config.Units;
 import java.io.IOException;
@@ -38,9 +39,8 @@ final class ReclaimCommand implements Callable<Integer> {
                 System.out.println("Reclaiming " + Units.formatSize(Math.max(0, before.lentBytes() - keepBytes)));
                 return 0;
             }
-            StatusReport.NodeRow after = ReleaseProgress.waitForEnd(
-                            admin, draining ? HolderState.DRAINING : HolderState.RECLAIMING)
-                    .node();
+            StatusReport.NodeRow after =
+                    ReleaseProgress.waitWhile(admin, this::isReclaimPending).node();
             if (after.lentBytes() > keepBytes) {
                 throw new IOException("Another command ended the reclaim with " + Units.formatSize(after.lentBytes())
                         + " still lent");
@@ -49,5 +49,12 @@ final class ReclaimCommand implements Callable<Integer> {
                     + "; " + Units.formatSize(after.lentBytes()) + " is lent now");
         }
         return 0;
+    }
+
+    /** A drain returns the memory first, and can then wait long for the chunks on disk. */
+    private boolean isReclaimPending(StatusReport report) {
+        return report.node().state() == HolderState.RECLAIMING
+                || (report.node().state() == HolderState.DRAINING
+                        && report.getMetric(Metric.LENT_RESIDENT_BYTES) > keepBytes);
     }
 }

@@ -6,6 +6,7 @@ import io.spongepool.core.status.Metric;
 import io.spongepool.node.admin.StatusReport;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Follows a reclaim or a drain until it ends. */
 final class ReleaseProgress {
@@ -16,11 +17,17 @@ final class ReleaseProgress {
 
     /** Prints progress to standard error while the node is in {@code state}, and returns the first other report. */
     static StatusReport waitForEnd(AdminClient admin, HolderState state) throws IOException, InterruptedException {
+        return waitWhile(admin, report -> report.node().state() == state);
+    }
+
+    /** The same, while the node's report matches {@code isPending}. */
+    static StatusReport waitWhile(AdminClient admin, Predicate<StatusReport> isPending)
+            throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         long totalBytes = 1;
         for (long pollIndex = 0; ; pollIndex++) {
             StatusReport report = NodeConnection.fetchNodeReport(admin);
-            if (report.node().state() != state) {
+            if (!isPending.test(report)) {
                 return report;
             }
             long remainingBytes = report.getMetric(Metric.RECLAIM_REMAINING_BYTES);

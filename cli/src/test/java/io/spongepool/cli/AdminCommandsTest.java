@@ -184,6 +184,26 @@ final class AdminCommandsTest {
     }
 
     @Test
+    void reclaimDoesNotWaitForTheEndOfADrain(@TempDir Path clusterDirectory) throws Exception {
+        try (LocalCluster fullCluster = LocalCluster.builder(clusterDirectory)
+                        .nodeCount(3)
+                        .memoryBytes(32L << 20)
+                        .setting(2, "disk.directories", "")
+                        .start();
+                SpillSession ownerSession =
+                        SpillSession.open(fullCluster.getNode(2).getSocket(), "owner")) {
+            LocalNode lender = fullCluster.getNode(1);
+            SeededFile.writeFile(ownerSession, 8, 2);
+            await().atMost(Duration.ofMinutes(1)).until(() -> lender.getMetric("LENT_BYTES") > 0);
+            // No machine is left to take the lender's chunks.
+            lender.drain();
+            assertThat(readOutput("reclaim", "--wait", "--socket", lender.getSocket()))
+                    .contains("0 B is lent now");
+            assertThat(lender.getState()).isEqualTo("DRAINING");
+        }
+    }
+
+    @Test
     void secondNodeOnTheSameDirectoriesIsRefused() throws Exception {
         LocalNode owner = cluster.getNode(0);
         long processId = owner.getProcessId();
