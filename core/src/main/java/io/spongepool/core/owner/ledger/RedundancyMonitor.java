@@ -3,6 +3,8 @@ package io.spongepool.core.owner.ledger;
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.owner.peer.HolderTable;
@@ -10,20 +12,19 @@ import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.peer.PayloadProber;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
-import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Session;
-import io.spongepool.core.owner.session.Stripe;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.Text;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,9 @@ public final class RedundancyMonitor {
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
     private final PayloadProber prober;
-    private final Map<OwnedFile, Long> unreadableBytesByFile = new LinkedHashMap<>();
     private final Map<Session, Long> lostBytesBySession = new HashMap<>();
+    private StripeScan lastScan = new StripeScan(List.of());
+    private @Nullable StripeScan runningScan;
     private int degradedStripeCount;
     private long lastScanNanos;
 
@@ -62,35 +64,50 @@ public final class RedundancyMonitor {
     }
 
     /**
-     * Updates the gauges, the problems and the disk space that is kept for repair,
-     *  in time proportional to the number of lost and unreachable chunks.
+     * Updates the gauges, the problems and the disk space that is kept for repair. With many missing chunks, one call does
+     * only a step of that. Whether the count of degraded stripes is 0 is always current.
      */
     public void scanStripes() {
-        recordLosses();
-        Set<Chunk> missingChunks = new LinkedHashSet<>(ledger.getDamagedChunks());
-        streamUnreachableHolders()
-                .forEach(holder ->
-                        missingChunks.addAll(holder.getLease().getCopies().values()));
-        Map<@Nullable Stripe, Integer> missingCounts = new HashMap<>();
-        missingChunks.forEach(chunk -> missingCounts.merge(chunk.getStripe(), 1, Integer::sum));
-        ledger.getColocatedChunks().forEach(chunk -> missingCounts.putIfAbsent(chunk.getStripe(), 0));
-        degradedStripeCount = missingCounts.size();
-        unreadableBytesByFile.clear();
-        long repairableBytes = 0;
-        for (Chunk chunk : missingChunks) {
-            if (missingCounts.getOrDefault(chunk.getStripe(), 0) == 1) {
-                repairableBytes += chunk.getSlotBytes();
-            } else if (!chunk.isParity()) {
-                unreadableBytesByFile.merge(chunk.getFile(), (long) chunk.getLength(), Long::sum);
-            }
+        Set<NodeInfo> unreachableNodes =
+                streamUnreachableHolders().map(RemoteHolder::getNode).collect(Collectors.toSet());
+        Predicate<Chunk> isUnreachable = chunk ->
+                chunk.getLocation() instanceof Location.Remote remote && unreachableNodes.contains(remote.holder());
+        boolean degraded = !unreachableNodes.isEmpty()
+                || !ledger.getDamagedChunks().isEmpty()
+                || !ledger.getColocatedChunks().isEmpty();
+        StripeScan scan = runningScan != null && degraded ? runningScan : startScan(isUnreachable);
+        runningScan = scan;
+        if (scan.runStep(isUnreachable.or(Chunk::isDamaged), ledger.getColocatedChunks()::contains)) {
+            finishScan(scan);
         }
-        capacity.setRepairReserve(repairableBytes);
+        degradedStripeCount =
+                Math.max(degraded ? 1 : 0, Math.max(lastScan.getDegradedStripeCount(), scan.getDegradedStripeCount()));
+    }
+
+    private StripeScan startScan(Predicate<Chunk> isUnreachable) {
+        List<Chunk> chunks = new ArrayList<>();
+        streamUnreachableHolders()
+                .forEach(holder -> chunks.addAll(holder.getLease().getCopies().values()));
+        Stream.concat(
+                        ledger.getDamagedChunks().stream(),
+                        ledger.getColocatedChunks().stream().filter(chunk -> !chunk.isDamaged()))
+                .filter(isUnreachable.negate())
+                .forEach(chunks::add);
+        return new StripeScan(chunks);
+    }
+
+    private void finishScan(StripeScan scan) {
+        recordLosses(scan);
+        lastScan = scan;
+        runningScan = null;
+        capacity.setRepairReserve(scan.getRepairableBytes());
         context.metrics.set(
-                Metric.UNREADABLE_BYTES, unreadableBytesByFile.values().stream().reduce(0L, Long::sum));
+                Metric.UNREADABLE_BYTES,
+                scan.getUnreadableBytesBySession().values().stream().reduce(0L, Long::sum));
     }
 
     public void onTick() {
-        if (context.getNanos() - lastScanNanos >= Durations.SECOND) {
+        if (runningScan != null || context.getNanos() - lastScanNanos >= Durations.SECOND) {
             lastScanNanos = context.getNanos();
             scanStripes();
         }
@@ -118,32 +135,36 @@ public final class RedundancyMonitor {
     }
 
     /** Deleting unreadable data also ends its stripes' degradation, which must not look like a repair. */
-    private void recordLosses() {
+    private void recordLosses(StripeScan nextScan) {
         lostBytesBySession.keySet().removeIf(session -> session.getFiles().isEmpty());
-        unreadableBytesByFile.forEach((file, bytes) -> {
+        Set<Session> sessions = new LinkedHashSet<>();
+        lastScan.getUnreadableBytesByFile().forEach((file, bytes) -> {
             if (file.isDeleted()) {
-                SessionDescriptor descriptor = file.getSession().getDescriptor();
-                long lostBytes = lostBytesBySession.merge(file.getSession(), bytes, Long::sum);
-                context.problems.recordEvent(
-                        descriptor.id().toString(),
-                        Problem.createWarning(
-                                "Data lost",
-                                Text.formatMebibytes(lostBytes) + " of task "
-                                        + Text.truncateTaskName(descriptor.taskName())
-                                        + " was still unreadable when the task ended or deleted it"));
+                nextScan.getUnreadableBytesByFile().remove(file);
+                lostBytesBySession.merge(file.getSession(), bytes, Long::sum);
+                sessions.add(file.getSession());
             }
         });
+        for (Session session : sessions) {
+            SessionDescriptor descriptor = session.getDescriptor();
+            context.problems.recordEvent(
+                    descriptor.id().toString(),
+                    Problem.createWarning(
+                            "Data lost",
+                            Text.formatMebibytes(lostBytesBySession.getOrDefault(session, 0L)) + " of task "
+                                    + Text.truncateTaskName(descriptor.taskName())
+                                    + " was still unreadable when the task ended or deleted it"));
+        }
     }
 
     private List<Problem> listProblems() {
         List<Problem> problems = new ArrayList<>();
-        Map<Session, Long> bytesBySession = new LinkedHashMap<>();
-        unreadableBytesByFile.forEach((file, bytes) -> bytesBySession.merge(file.getSession(), bytes, Long::sum));
-        bytesBySession.forEach((session, bytes) -> problems.add(Problem.createCritical(
-                "Data unreadable",
-                Text.formatMebibytes(bytes) + " of task "
-                        + Text.truncateTaskName(session.getDescriptor().taskName())
-                        + " is unreadable, because several members of its stripes are lost or unreachable")));
+        lastScan.getUnreadableBytesBySession()
+                .forEach((session, bytes) -> problems.add(Problem.createCritical(
+                        "Data unreadable",
+                        Text.formatMebibytes(bytes) + " of task "
+                                + Text.truncateTaskName(session.getDescriptor().taskName())
+                                + " is unreadable, because several members of its stripes are lost or unreachable")));
         if (degradedStripeCount > 0) {
             problems.add(NodeSummary.describeDegradedStripes(
                     degradedStripeCount,

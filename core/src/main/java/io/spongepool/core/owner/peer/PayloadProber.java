@@ -15,6 +15,7 @@ public final class PayloadProber {
     /** Longer than any packet, and long enough for the payload socket. */
     private static final int PROBE_BYTES = 64 << 10;
 
+    private static final int MAX_CANDIDATE_COUNT = 1024;
     private static final Comparator<Chunk> PROBE_PREFERENCE =
             Comparator.comparingInt(PayloadProber::getProbeBytes).thenComparing(Chunk::isInRemoteMemory);
 
@@ -57,6 +58,7 @@ public final class PayloadProber {
             health.clearFailure();
         } else if (health.isProbeDue(context.getNanos()) && !holder.isUnreachable()) {
             holder.getLease().getCopies().entrySet().stream()
+                    .limit(MAX_CANDIDATE_COUNT)
                     .filter(copy -> !copy.getValue().isDamaged())
                     .max(Map.Entry.comparingByValue(PROBE_PREFERENCE))
                     .ifPresent(copy -> sendProbe(holder, copy.getKey(), copy.getValue()));

@@ -25,6 +25,9 @@ public final class Repairer {
     /** While tasks use the link, repair is guaranteed this fraction of it. */
     private static final int GUARANTEED_SHARE_DIVISOR = 12;
 
+    /** In a partition the queue has every remote chunk, and a pass over all of it would delay lease renewals. */
+    private static final int MAX_CANDIDATES_PER_TICK = 10_000;
+
     private final NodeContext context;
     private final HolderTable holders;
     private final CopyLedger ledger;
@@ -40,6 +43,8 @@ public final class Repairer {
 
     /** The bytes that repair may still fetch in this tick. */
     private long creditBytes;
+
+    private int remainingCandidateCount;
 
     public Repairer(
             NodeContext context,
@@ -57,6 +62,7 @@ public final class Repairer {
     }
 
     public void onTick() {
+        remainingCandidateCount = MAX_CANDIDATES_PER_TICK;
         // Repair mostly receives, so it competes with tasks' reads and hardly with their writes.
         long taskBytes = context.metrics.get(Metric.READ_BYTES_TOTAL);
         taskBytesPerTick = Math.max(taskBytes - lastTaskBytes, taskBytesPerTick * 7 / 8);
@@ -77,7 +83,8 @@ public final class Repairer {
     }
 
     public void startRepairs() {
-        while (!queue.isEmpty() && creditBytes > 0 && hasBuffersForRepair()) {
+        while (!queue.isEmpty() && remainingCandidateCount > 0 && creditBytes > 0 && hasBuffersForRepair()) {
+            remainingCandidateCount--;
             Chunk chunk = queue.remove();
             if (isRepairable(chunk) && relocator.relocateChunk(chunk, Move.Purpose.REPAIR, repairBytes)) {
                 creditBytes -= (long) chunk.getStoredLength()
