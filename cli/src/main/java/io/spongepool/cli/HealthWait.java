@@ -29,17 +29,13 @@ final class HealthWait {
     void waitUntilHealthy(Duration timeout) throws IOException, InterruptedException {
         long progressNanos = System.nanoTime();
         long messageNanos = progressNanos;
-        long minRemainingWork = 0;
-        long maxRemainingWork = 0;
+        long progressCount = 0;
         String previousMessage = "";
         for (HealthVerdict verdict = fetchVerdict(); !verdict.obstacles().isEmpty(); verdict = fetchVerdict()) {
             long nowNanos = System.nanoTime();
-            if (verdict.remainingWork() > maxRemainingWork) {
-                // Members answer one by one, and a verification can add repairs. Progress counts from the peak.
-                maxRemainingWork = verdict.remainingWork();
-                minRemainingWork = maxRemainingWork;
-            } else if (verdict.remainingWork() > 0 && verdict.remainingWork() < minRemainingWork) {
-                minRemainingWork = verdict.remainingWork();
+            // The count is 0 while the node does not answer, and starts anew after its restart.
+            if (verdict.progressCount() > 0 && verdict.progressCount() != progressCount) {
+                progressCount = verdict.progressCount();
                 progressNanos = nowNanos;
             }
             String message = formatObstacles(verdict.obstacles());
@@ -60,7 +56,7 @@ final class HealthWait {
             NodeConnection.requireClusterCommands(admin);
             return Json.parseJson(admin.getStatus(view), HealthVerdict.class);
         } catch (IOException e) {
-            return new HealthVerdict(List.of(DisplayText.describeError(e)), 0);
+            return new HealthVerdict(DisplayText.describeError(e));
         }
     }
 

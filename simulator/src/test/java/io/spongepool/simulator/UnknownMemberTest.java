@@ -41,6 +41,23 @@ class UnknownMemberTest {
     }
 
     @Test
+    void onlySeedDoesNotPassAloneWhileItRejectsHandshakes() {
+        StatusFixture cluster = new StatusFixture(1, 6);
+        SimulatedNode seed = cluster.nodes.get(0);
+        seed.blockedPeers = cluster.nodes.subList(1, 6);
+        seed.rejectsHandshakes = true;
+        cluster.queue.runFor(SECOND);
+        cluster.eraseRoster();
+        cluster.rebootNode(seed);
+        assertThat(cluster.waitUntilHealthy(seed, 60))
+                .singleElement()
+                .asString()
+                .contains("is alone");
+        seed.blockedPeers = List.of();
+        assertThat(cluster.waitUntilHealthy(seed, 20)).isEmpty();
+    }
+
+    @Test
     void dismissedSeedsDoNotBlockClusterThatHasOtherMembers() {
         StatusFixture cluster = new StatusFixture(1, 6, SEEDS, 0);
         SimulatedNode seed = cluster.nodes.get(0);

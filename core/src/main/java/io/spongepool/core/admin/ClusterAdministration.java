@@ -57,8 +57,7 @@ public final class ClusterAdministration {
         healthChecks.values().removeIf(active -> nowNanos - active.lastUseNanos() > HEALTH_CHECK_IDLE_NANOS);
         ActiveCheck previous = healthChecks.get(checkId);
         if (previous == null && healthChecks.size() >= MAX_HEALTH_CHECK_COUNT) {
-            return new HealthVerdict(
-                    List.of("The node runs its limit of " + MAX_HEALTH_CHECK_COUNT + " health checks"), 0);
+            return new HealthVerdict("The node runs its limit of " + MAX_HEALTH_CHECK_COUNT + " health checks");
         }
         HealthCheck check = previous == null ? new HealthCheck(context, requests, membership) : previous.check();
         healthChecks.put(checkId, new ActiveCheck(check, nowNanos));

@@ -56,6 +56,7 @@ final class HealthCheck {
     private long viewRequestNanos = Durations.NEVER;
     private String viewFailure = "Asking the trackers";
     private boolean fetchingView;
+    private long progressCount;
 
     /** Whether the last evaluation had a view and no transition. */
     private boolean stable;
@@ -78,7 +79,7 @@ final class HealthCheck {
         ClusterView currentView = view;
         if (currentView == null || context.getNanos() - viewRequestNanos > MAX_VIEW_AGE_NANOS) {
             stable = false;
-            return new HealthVerdict(List.of(viewFailure), 0);
+            return new HealthVerdict(viewFailure);
         }
         updateMembers(currentView);
         List<String> obstacles = listTransitions();
@@ -100,7 +101,10 @@ final class HealthCheck {
             obstacles = listPendingMembers();
         }
         members.values().forEach(member -> member.sendRequest(requests, getRoundStartNanos()));
-        return new HealthVerdict(obstacles, countRemainingWork());
+        for (MemberEvidence member : members.values()) {
+            progressCount += member.updateProgress() ? 1 : 0;
+        }
+        return new HealthVerdict(obstacles, countRemainingWork(), progressCount);
     }
 
     private long getRoundStartNanos() {
@@ -190,6 +194,7 @@ final class HealthCheck {
             }
         }
         ReportedObstacles.streamMissingSeeds(context, currentView).forEach(obstacles::add);
+        ReportedObstacles.streamRejectedMembers(context, currentView).forEach(obstacles::add);
         ReportedObstacles.streamUnreachableHolders(currentView).forEach(obstacles::add);
         ReportedObstacles.streamHoldersOfUnknownOwners(currentView, membership.hasUnexplainedLeaseExpiry())
                 .forEach(obstacles::add);
@@ -208,8 +213,8 @@ final class HealthCheck {
 
     private @Nullable String findObstacle(MemberEvidence member, long unansweredCount) {
         String address = member.getAddress();
-        if (countDegradedStripes(member) > 0) {
-            return address + " has " + Text.formatCount(countDegradedStripes(member), "degraded stripe");
+        if (member.countDegradedStripes() > 0) {
+            return address + " has " + Text.formatCount(member.countDegradedStripes(), "degraded stripe");
         }
         if (member.getAnswer() != null) {
             return member.hasReconciledAfter(startNanos) || confirmationStartNanos >= startNanos
@@ -250,20 +255,11 @@ final class HealthCheck {
 
     private long countRemainingWork() {
         return members.values().stream()
-                        .mapToLong(HealthCheck::countDegradedStripes)
+                        .mapToLong(MemberEvidence::countDegradedStripes)
                         .sum()
                 + streamAnswers()
                         .mapToLong(answer -> answer.held().unverifiedCount())
                         .sum();
-    }
-
-    private static int countDegradedStripes(MemberEvidence member) {
-        PeerMessage.HealthReply answer = member.getAnswer();
-        if (answer != null) {
-            return answer.reconciliation().degradedStripeCount();
-        }
-        NodeSummary summary = member.getSummary();
-        return summary == null ? 0 : summary.degradedStripeCount();
     }
 
     private Stream<PeerMessage.HealthReply> streamAnswers() {

@@ -26,6 +26,8 @@ final class MemberEvidence {
     private long incarnation;
     private long changeNanos = Durations.NEVER;
 
+    private final WorkProgress verification = new WorkProgress();
+    private final WorkProgress repair = new WorkProgress();
     private boolean probing;
     /** When the last probe was sent, if it was answered. */
     private long probeRequestNanos = Durations.NEVER;
@@ -74,6 +76,23 @@ final class MemberEvidence {
         return cleanReportStartNanos == Durations.NEVER
                 ? 0
                 : context.getNanos() - Math.max(startNanos, cleanReportStartNanos);
+    }
+
+    int countDegradedStripes() {
+        PeerMessage.HealthReply recentAnswer = getAnswer();
+        if (recentAnswer != null) {
+            return recentAnswer.reconciliation().degradedStripeCount();
+        }
+        return summary == null ? 0 : summary.degradedStripeCount();
+    }
+
+    /** Returns whether the member's verification or repair has advanced since the previous call. */
+    boolean updateProgress() {
+        PeerMessage.HealthReply recentAnswer = getAnswer();
+        boolean verified = recentAnswer != null
+                && verification.recordCount(recentAnswer.held().unverifiedCount());
+        boolean repaired = (recentAnswer != null || summary != null) && repair.recordCount(countDegradedStripes());
+        return verified || repaired;
     }
 
     void recordReport(NodeSummary report) {

@@ -13,20 +13,31 @@ final class ReportedObstacles {
     private ReportedObstacles() {}
 
     /**
-     * Trackers that are a minority of the seeds and know fewer members than there are seeds may be cut off from the real
-     * cluster. A refused connection shows that no node runs on a seed, as during the first start of a cluster.
+     * Trackers that are a minority of the seeds, or know fewer members than there are seeds, may be cut off from the real
+     * cluster. A failed handshake needs one of these signs, and silence needs both. A refused connection shows that no node
+     * runs on a seed, as during the first start of a cluster.
      */
     static Stream<String> streamMissingSeeds(NodeContext context, ClusterView view) {
         int seedCount = context.settings.getSeeds().size();
-        if (2 * view.unansweredSeeds().size() < seedCount
-                || view.members().size() + view.listSilentMembers().size() >= seedCount) {
-            return Stream.empty();
-        }
+        boolean minority = 2 * view.unansweredSeeds().size() >= seedCount;
+        boolean fewMembers = view.members().size() + view.listSilentMembers().size() < seedCount;
         return view.unansweredSeeds().stream()
-                .filter(seed -> context.environment.network().getDialFailure(seed) != Network.DialFailure.REFUSED)
+                .filter(seed -> switch (context.environment.network().getDialFailure(seed)) {
+                    case REJECTED -> minority || fewMembers;
+                    case UNKNOWN -> minority && fewMembers;
+                    case REFUSED -> false;
+                })
                 .map(seed ->
                         "Seed " + seed + " does not answer, so this node may not have joined the cluster; check the"
                                 + " credentials, the firewall and cluster.seeds");
+    }
+
+    /** The only seed dials nobody, so its members' handshakes are its only sign of wrong credentials. */
+    static Stream<String> streamRejectedMembers(NodeContext context, ClusterView view) {
+        return view.members().size() == 1 && context.environment.network().rejectsHandshakes()
+                ? Stream.of(
+                        "This node is alone, and the handshakes of nodes that connect to it fail; check the credentials")
+                : Stream.empty();
     }
 
     /** An owner that restarts cannot connect to such a holder. */

@@ -24,6 +24,11 @@ public interface Network {
         return true;
     }
 
+    /** Returns whether the handshake of an inbound connection has failed in the last seconds. */
+    default boolean rejectsHandshakes() {
+        return false;
+    }
+
     /** Returns how a connection to the seed {@code address} has failed in the last seconds. */
     default DialFailure getDialFailure(String address) {
         return DialFailure.UNKNOWN;

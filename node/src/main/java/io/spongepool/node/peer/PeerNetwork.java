@@ -139,6 +139,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public boolean rejectsHandshakes() {
+        return context.seedFailures.hasInboundRejection();
+    }
+
+    @Override
     public DialFailure getDialFailure(String address) {
         return context.seedFailures.getFailure(address);
     }

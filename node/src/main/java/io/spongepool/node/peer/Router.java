@@ -216,6 +216,9 @@ final class Router {
             context.seedFailures.recordFailure(address, cause);
         }
         boolean rejected = cause instanceof DecoderException || cause instanceof SSLException;
+        if (rejected && address == null) {
+            context.seedFailures.recordInboundRejection();
+        }
         context.getCounter(rejected ? Metric.PEER_REJECTED_CONNECTIONS_TOTAL : Metric.PEER_FAILED_CONNECTIONS_TOTAL)
                 .increment();
         if (loggable) {

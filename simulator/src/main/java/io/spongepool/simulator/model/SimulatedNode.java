@@ -88,6 +88,7 @@ public final class SimulatedNode implements EventLog {
     /** What the transport would report about connections, which the simulated network does not have. */
     public boolean acceptsConnections = true;
 
+    public boolean rejectsHandshakes;
     public Network.DialFailure dialFailure = Network.DialFailure.UNKNOWN;
 
     final RateQueue egress;
@@ -222,6 +223,11 @@ public final class SimulatedNode implements EventLog {
         @Override
         public boolean acceptsConnections() {
             return acceptsConnections;
+        }
+
+        @Override
+        public boolean rejectsHandshakes() {
+            return rejectsHandshakes;
         }
 
         @Override

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 
-/** How the last connection to each seed failed. Thread-safe. */
+/** How the last connection to each seed failed, and whether inbound handshakes fail. Thread-safe. */
 public final class DialFailureTable {
     /** Each report dials a seed that is not connected, so an entry that is not renewed is outdated. */
     private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -17,9 +17,18 @@ public final class DialFailureTable {
     private record Entry(DialFailure failure, long nanos) {}
 
     private final Map<String, Entry> entries = new ConcurrentHashMap<>();
+    private volatile long inboundRejectionNanos = System.nanoTime() - RETENTION_NANOS;
 
     public void recordFailure(String address, Throwable cause) {
         entries.put(address, new Entry(classifyFailure(cause), System.nanoTime()));
+    }
+
+    public void recordInboundRejection() {
+        inboundRejectionNanos = System.nanoTime();
+    }
+
+    public boolean hasInboundRejection() {
+        return System.nanoTime() - inboundRejectionNanos < RETENTION_NANOS;
     }
 
     public DialFailure getFailure(String address) {
