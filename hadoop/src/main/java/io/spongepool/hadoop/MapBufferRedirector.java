@@ -28,7 +28,7 @@ final class MapBufferRedirector implements SpillStore.OpenListener {
         AccessibleObject.setAccessible(new Field[] {jobField, fileSystemField, pathsField}, true);
         this.buffer = buffer;
         this.job = context.getJobConf();
-        this.mergeFactor = MergeFactor.chooseFactor(job, Runtime.getRuntime().maxMemory());
+        this.mergeFactor = MergeFactor.chooseFactor(job);
         this.store = attempt.getStore();
         this.fileSystem = attempt.createFileSystem();
         this.paths = new SpillPaths(context.getMapTask().getMapOutputFile(), store, fileSystem);

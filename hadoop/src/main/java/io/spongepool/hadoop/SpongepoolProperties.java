@@ -10,7 +10,7 @@ public final class SpongepoolProperties {
     /** The local node's Unix socket. Defaults to the client's default socket. */
     public static final String SOCKET = "spongepool.socket";
 
-    /** The number of runs that one merge pass reads from Spongepool. Defaults to what the task's heap allows. */
+    /** The number of runs that one merge pass reads from Spongepool. Defaults to Hadoop's own factor. */
     public static final String MERGE_FACTOR = "spongepool.merge.factor";
 
     private SpongepoolProperties() {}

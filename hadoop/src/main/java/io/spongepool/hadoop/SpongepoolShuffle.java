@@ -43,8 +43,7 @@ public final class SpongepoolShuffle<K, V> extends Shuffle<K, V> {
         SpillFileSystem fileSystem = attempt.createFileSystem();
         LocalFileSystem localFileSystem = new LocalFileSystem(fileSystem);
         localFileSystem.setConf(context.getJobConf());
-        int mergeFactor = MergeFactor.chooseFactor(
-                context.getJobConf(), Runtime.getRuntime().maxMemory());
+        int mergeFactor = MergeFactor.chooseFactor(context.getJobConf());
         MergeConfiguration configuration = new MergeConfiguration(context.getJobConf(), fileSystem, mergeFactor);
         MergeManagerImpl<K, V> manager = new MergeManagerImpl<K, V>(
                 context.getReduceId(),

@@ -40,6 +40,7 @@ class LocalJobTest {
     private static final String MAP_OUTPUT_BYTES = "Map output materialized bytes";
     private static final String PLAINTEXT = "confidential-record";
     private static final String MULTI_PASS_MERGE = "-Dspongepool.merge.factor=3";
+    private static final String SINGLE_PASS_MERGE = "-Dspongepool.merge.factor=1000";
 
     private static LocalCluster sharedCluster;
     private static Corpus sharedCorpus;
@@ -108,7 +109,7 @@ class LocalJobTest {
         classPath = testedVersion.getClassPath();
         HadoopProcess stock = runJob();
         Path stockOutput = getOutputDirectory().resolve("part-r-00000");
-        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN);
+        HadoopProcess job = runJob(REDUCE_PLUGIN, MAP_PLUGIN, SINGLE_PASS_MERGE);
 
         assertThat(Files.mismatch(getOutputDirectory().resolve("part-r-00000"), stockOutput))
                 .isEqualTo(-1);

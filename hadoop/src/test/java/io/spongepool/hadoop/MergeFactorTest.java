@@ -3,8 +3,6 @@ package io.spongepool.hadoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import org.apache.hadoop.io.compress.BZip2Codec;
-import org.apache.hadoop.io.compress.SnappyCodec;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.junit.jupiter.api.Test;
@@ -12,28 +10,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MergeFactorTest {
-    private static final long HEAP_BYTES = 800 * Fixtures.MIB;
-
     private final JobConf job = new JobConf(false);
 
     @Test
-    void limitsReadersToATenthOfTheHeap() {
-        assertThat(MergeFactor.chooseFactor(job, HEAP_BYTES)).isEqualTo(1000);
-        assertThat(MergeFactor.chooseFactor(job, HEAP_BYTES / 8)).isEqualTo(128);
-        job.setMapOutputCompressorClass(SnappyCodec.class);
-        assertThat(MergeFactor.chooseFactor(job, HEAP_BYTES)).isEqualTo(96);
-        job.setBoolean(MRJobConfig.MR_ENCRYPTED_INTERMEDIATE_DATA, true);
-        assertThat(MergeFactor.chooseFactor(job, HEAP_BYTES)).isEqualTo(74);
-        job.setMapOutputCompressorClass(BZip2Codec.class);
-        assertThat(MergeFactor.chooseFactor(job, HEAP_BYTES)).isEqualTo(15);
+    void usesStockFactorByDefault() {
+        assertThat(MergeFactor.chooseFactor(job)).isEqualTo(MRJobConfig.DEFAULT_IO_SORT_FACTOR);
     }
 
     @Test
     void keepsLargerStockFactorUnlessOverridden() {
         job.setInt(MRJobConfig.IO_SORT_FACTOR, 2000);
-        assertThat(MergeFactor.chooseFactor(job, HEAP_BYTES)).isEqualTo(2000);
+        assertThat(MergeFactor.chooseFactor(job)).isEqualTo(2000);
         job.set(SpongepoolProperties.MERGE_FACTOR, " 7\r\n");
-        assertThat(MergeFactor.chooseFactor(job, HEAP_BYTES)).isEqualTo(7);
+        assertThat(MergeFactor.chooseFactor(job)).isEqualTo(7);
     }
 
     @ParameterizedTest
@@ -41,7 +30,7 @@ class MergeFactorTest {
     void rejectsInvalidOverride(String text) {
         job.set(SpongepoolProperties.MERGE_FACTOR, text);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> MergeFactor.chooseFactor(job, HEAP_BYTES))
+                .isThrownBy(() -> MergeFactor.chooseFactor(job))
                 .withMessageContainingAll(SpongepoolProperties.MERGE_FACTOR, text);
     }
 }
