@@ -103,6 +103,11 @@ public final class NodeCore {
         return tracker.getSilentMembers();
     }
 
+    /** See {@link Membership#setFormerSeeds}. */
+    public void setFormerSeeds(List<String> addresses) {
+        membership.setFormerSeeds(addresses);
+    }
+
     public OwnerAddresses getOwnerAddresses() {
         return holder.getOwnerAddresses();
     }

@@ -145,6 +145,9 @@ final class Node {
                         new ProcfsProcessMonitor(),
                         new OperatorLog()));
         LeaseOwnerFile ownerFile = new LeaseOwnerFile(memoryDirectory, nodeCore.getOwnerAddresses());
+        SeedFile seedFile = new SeedFile(memoryDirectory, config.getSeeds(), System.currentTimeMillis());
+        nodeCore.setFormerSeeds(seedFile.listFormerSeeds());
+        network.setFormerSeeds(seedFile.listFormerSeeds());
         admin = nodeCore.getAdminService();
         nodeCore.setBuild(BuildInfo.readBuild());
         List<Path> allDirectories = Stream.concat(Stream.of(memoryDirectory), diskDirectories.stream())
@@ -206,6 +209,7 @@ final class Node {
                         identity::restoreFile,
                         addressFile::restoreFile,
                         ownerFile::restoreFile,
+                        seedFile::restoreFile,
                         mounts::restoreFile,
                         markers::restoreFiles,
                         paths::restoreFiles,

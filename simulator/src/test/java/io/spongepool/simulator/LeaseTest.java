@@ -13,11 +13,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A holder's side of a lease whose owner does not renew it. */
+/** A lease's duration, renewals and inventories. */
 class LeaseTest {
     private final StatusFixture cluster = new StatusFixture(1, 6);
     private final SimulatedNode holder = cluster.nodes.get(1);
     private final List<PeerMessage.Evict> reminders = new ArrayList<>();
+    private final List<PeerMessage.Inventory> inventories = new ArrayList<>();
     private long ownerId;
 
     @BeforeEach
@@ -27,6 +28,8 @@ class LeaseTest {
                 ownerId = put.ownerId();
             } else if (message instanceof PeerMessage.Evict evict) {
                 reminders.add(evict);
+            } else if (message instanceof PeerMessage.Inventory inventory) {
+                inventories.add(inventory);
             }
             delivery.run();
         };
@@ -53,6 +56,19 @@ class LeaseTest {
         assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isPositive();
         cluster.queue.runFor(2 * SECOND);
         assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isZero();
+    }
+
+    /** Only the first list of an inventory is cut at the protocol's limit. */
+    @Test
+    void listsNoUnreliableCopyAsInMemory() {
+        assertThat(holder.getStatus().get(Metric.LENT_BYTES)).isPositive();
+        holder.faultyUntilNanos = Long.MAX_VALUE;
+        holder.disk.failing = true;
+        cluster.queue.runFor(120 * SECOND);
+
+        assertThat(inventories)
+                .isNotEmpty()
+                .allMatch(inventory -> inventory.sequences().containsAll(inventory.memorySequences()));
     }
 
     @Test

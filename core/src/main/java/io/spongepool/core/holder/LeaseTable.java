@@ -107,8 +107,9 @@ final class LeaseTable {
         long end = sequences.size() < PeerMessage.MAX_SEQUENCE_COUNT
                 ? renew.horizon()
                 : sequences.get(sequences.size() - 1) + 1;
+        // A subset of sequences, so that it is within the same limit.
         List<Long> memorySequences = lease.copies.subMap(renew.start(), end).values().stream()
-                .filter(HeldCopy::isInMemory)
+                .filter(copy -> !copy.isUnreliable() && copy.isInMemory())
                 .map(copy -> copy.sequence)
                 .toList();
         return new PeerMessage.Inventory(renew.requestId(), load, end, sequences, memorySequences);

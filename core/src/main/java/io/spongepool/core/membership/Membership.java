@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reports this node to the trackers and keeps a bounded view of the cluster that outlives them. */
@@ -36,6 +37,7 @@ public final class Membership {
     private final RequestTable requests;
     private final Supplier<NodeSummary> summarySupplier;
     private final List<String> seeds;
+    private final FormerSeeds formerSeeds;
     private final Map<String, Member> view = new LinkedHashMap<>();
     private Consumer<List<Member>> sampleListener = unused -> {};
     private int seedIndex;
@@ -55,6 +57,7 @@ public final class Membership {
         this.requests = requests;
         this.summarySupplier = summarySupplier;
         this.seeds = List.copyOf(context.settings.getSeeds());
+        this.formerSeeds = new FormerSeeds(context, this::fetchMembers);
         this.seedIndex = context.environment.random().nextInt(Math.max(1, seeds.size()));
         context.problems.addSource(this::listProblems);
         context.problems.addSource(this::listRejectingSeeds);
@@ -73,8 +76,9 @@ public final class Membership {
         if (context.getNanos() - lastReportNanos >= reportIntervalNanos) {
             lastReportNanos = context.getNanos();
             PeerMessage report = new PeerMessage.Report(summarySupplier.get());
-            seeds.forEach(seed -> context.environment.network().send(seed, report));
+            listTrackers().forEach(seed -> context.environment.network().send(seed, report));
         }
+        formerSeeds.onTick();
         sampleIfOlderThan(startingUp ? START_UP_SAMPLE_INTERVAL_NANOS : IDLE_SAMPLE_INTERVAL_NANOS);
     }
 
@@ -86,20 +90,40 @@ public final class Membership {
     /** Lists the other members that any tracker or the cached view knows. One tracker alone may have just restarted. */
     public void listAllMembers(Consumer<Collection<Member>> callback) {
         Map<String, Member> members = new LinkedHashMap<>(view);
-        int[] pendingCount = {seeds.size()};
-        if (seeds.isEmpty()) {
+        fetchMembers(listTrackers(), listed -> {
+            listed.remove(context.self.address());
+            members.putAll(listed);
             callback.accept(members.values());
+        });
+    }
+
+    /** Also uses the trackers at {@code addresses}, from an earlier configuration, while some member depends on them. */
+    public void setFormerSeeds(List<String> addresses) {
+        formerSeeds.setAddresses(addresses);
+    }
+
+    private List<String> listTrackers() {
+        return Stream.concat(seeds.stream(), formerSeeds.getAddresses().stream())
+                .toList();
+    }
+
+    private void fetchMembers(List<String> trackers, Consumer<Map<String, Member>> callback) {
+        Map<String, Member> members = new LinkedHashMap<>();
+        int[] pendingCount = {trackers.size()};
+        if (trackers.isEmpty()) {
+            callback.accept(members);
         }
-        for (String seed : seeds) {
-            requests.sendToSeed(seed, id -> new PeerMessage.SampleRequest(id, PeerMessage.MAX_MEMBER_COUNT), reply -> {
-                if (reply instanceof PeerMessage.SampleReply sample) {
-                    excludeSelf(sample)
-                            .forEach(member -> members.put(member.node().address(), member));
-                }
-                if (--pendingCount[0] == 0) {
-                    callback.accept(members.values());
-                }
-            });
+        for (String tracker : trackers) {
+            requests.sendToSeed(
+                    tracker, id -> new PeerMessage.SampleRequest(id, PeerMessage.MAX_MEMBER_COUNT), reply -> {
+                        if (reply instanceof PeerMessage.SampleReply sample) {
+                            sample.members()
+                                    .forEach(member -> members.put(member.node().address(), member));
+                        }
+                        if (--pendingCount[0] == 0) {
+                            callback.accept(members);
+                        }
+                    });
         }
     }
 
@@ -208,7 +232,7 @@ public final class Membership {
         private final Callback<ClusterView> callback;
         private final List<PeerMessage.SummaryReply> replies = new ArrayList<>();
         private final List<String> unansweredSeeds = new ArrayList<>(seeds);
-        private int pendingCount = seeds.size();
+        private int pendingCount = listTrackers().size();
         private boolean finished;
 
         ViewQuery(Callback<ClusterView> callback) {
@@ -216,15 +240,21 @@ public final class Membership {
         }
 
         void sendRequests() {
-            seeds.forEach(
-                    seed -> requests.sendToSeed(seed, PeerMessage.SummaryRequest::new, reply -> onReply(seed, reply)));
+            listTrackers()
+                    .forEach(seed ->
+                            requests.sendToSeed(seed, PeerMessage.SummaryRequest::new, reply -> onReply(seed, reply)));
         }
 
         private void onReply(String seed, PeerMessage.@Nullable Reply reply) {
             if (reply instanceof PeerMessage.SummaryReply summaries) {
-                replies.add(summaries);
-                unansweredSeeds.remove(seed);
-                context.schedule(GRACE_PERIOD_NANOS, this::finishQuery);
+                if (unansweredSeeds.remove(seed)) {
+                    replies.add(summaries);
+                    context.schedule(GRACE_PERIOD_NANOS, this::finishQuery);
+                } else {
+                    // A former seed takes every member that has left it for silent.
+                    replies.add(new PeerMessage.SummaryReply(
+                            summaries.requestId(), summaries.load(), summaries.summaries(), null));
+                }
             }
             if (--pendingCount == 0) {
                 finishQuery();
@@ -236,7 +266,7 @@ public final class Membership {
                 return;
             }
             finished = true;
-            if (replies.isEmpty()) {
+            if (unansweredSeeds.size() == seeds.size()) {
                 callback.onFailure(new Failure(
                         Failure.Kind.UNAVAILABLE, "No tracker answers; the seeds are " + String.join(", ", seeds)));
             } else {

@@ -105,6 +105,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
                 .scheduleWithFixedDelay(guardedTask, delaySeconds, intervalSeconds, TimeUnit.SECONDS);
     }
 
+    /** Adds seeds of an earlier configuration to those that answer address lookups, while they are connected. */
+    public void setFormerSeeds(List<String> seeds) {
+        connector.routing.formerSeeds = seeds;
+    }
+
     /** Returns the IP addresses at which this node has seen others. */
     public AddressBook getAddressBook() {
         return context.addressBook;

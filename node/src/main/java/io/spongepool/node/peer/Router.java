@@ -153,6 +153,18 @@ final class Router {
                 .toList();
     }
 
+    /** Lists the routes on which a process, possibly this one, has answered for another address than its own. */
+    synchronized List<Route> listAliasedRoutes() {
+        return routesByDestination.values().stream()
+                .filter(route -> {
+                    Peer peer = route.peer;
+                    return peer != null
+                            && route.isOutbound()
+                            && !route.target.address().equals(peer.node().address());
+                })
+                .toList();
+    }
+
     synchronized boolean hasVersionOnePeer() {
         return routes.stream().map(route -> route.peer).anyMatch(peer -> peer != null && !peer.supportsRouting());
     }

@@ -26,6 +26,9 @@ final class RoutingProtocol {
 
     final PeerEcho echo;
 
+    /** They know the IP addresses of the nodes that still have the previous {@code cluster.seeds}. */
+    volatile List<String> formerSeeds = List.of();
+
     private final PeerContext context;
     private final Router router;
     private final ObjLongConsumer<Route> dialer;
@@ -128,7 +131,9 @@ final class RoutingProtocol {
 
     /** Asks the connected seeds for the IP addresses of {@code address}, and returns whether there were any. */
     boolean sendLookup(String address) {
-        List<Route> seedRoutes = router.listEstablishedRoutes(context.settings.seeds());
+        List<Route> seedRoutes =
+                router.listEstablishedRoutes(Stream.concat(context.settings.seeds().stream(), formerSeeds.stream())
+                        .toList());
         seedRoutes.forEach(route -> router.offerFrame(route, new RoutingMessage.LookupRequest(address).encodeFrame()));
         return !seedRoutes.isEmpty();
     }
@@ -141,17 +146,12 @@ final class RoutingProtocol {
 
     /** Closes each connection to a node that answered for a seed's name, once that name resolves elsewhere. */
     void checkAliases() {
-        for (Route route : router.listEstablishedRoutes(context.settings.seeds())) {
-            if (route.isOutbound()
-                    && !route.target
-                            .address()
-                            .equals(Objects.requireNonNull(route.peer).node().address())) {
-                context.resolver.startLookup(route.target.address()).result().thenAccept(ipAddresses -> {
-                    if (!ipAddresses.contains(route.remoteIpAddress)) {
-                        route.submitAction(Connection::sendGoodbye);
-                    }
-                });
-            }
+        for (Route route : router.listAliasedRoutes()) {
+            context.resolver.startLookup(route.target.address()).result().thenAccept(ipAddresses -> {
+                if (!ipAddresses.contains(route.remoteIpAddress)) {
+                    route.submitAction(Connection::sendGoodbye);
+                }
+            });
         }
     }
 

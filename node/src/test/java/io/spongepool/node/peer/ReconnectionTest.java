@@ -34,6 +34,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node regains contact with a peer whatever the resolver and its old connections do. */
 class ReconnectionTest {
@@ -154,8 +156,9 @@ class ReconnectionTest {
         }
     }
 
-    @Test
-    void leavesNodeThatAnsweredForSeedOnceSeedResolvesElsewhere() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesNodeThatAnsweredForSeedOnceSeedResolvesElsewhere(boolean answeredItself) throws Exception {
         int port = holderSettings.bindAddress().getPort();
         String seedAddress = "seed:" + port;
         TestPeer bystander = startPeer("bystander:" + port, holderSettings, new HostResolver());
@@ -163,14 +166,14 @@ class ReconnectionTest {
                 seedAddress,
                 new PeerSettings(new InetSocketAddress("127.0.0.2", port), List.of(), 1, 0, 0),
                 new HostResolver());
-        AtomicReference<String> seedIpAddress = new AtomicReference<>("127.0.0.1");
+        AtomicReference<String> seedIpAddress = new AtomicReference<>(answeredItself ? "127.0.0.3" : "127.0.0.1");
         TestPeer member = startPeer(
                 "127.0.0.3:" + port,
                 new PeerSettings(new InetSocketAddress("127.0.0.3", port), List.of(seedAddress), 1, 0, 0),
                 new HostResolver(host -> InetAddress.getAllByName(seedIpAddress.get()), Runnable::run));
         PeerMessage request = new PeerMessage.SummaryRequest(8);
         member.network.send(seedAddress, request);
-        bystander.takeDelivery();
+        (answeredItself ? member : bystander).takeDelivery();
 
         seedIpAddress.set("127.0.0.2");
         waitUntil(() -> {

@@ -28,6 +28,9 @@ public final class CapacitySweep {
     /** How long a member must fail to answer before a refusal stops waiting for it, unless it is known to have space. */
     private static final long UNANSWERED_NANOS = 2 * RequestTable.CONTROL_TIMEOUT_NANOS;
 
+    /** How long an unreachable holder's space counts: this node may be cut off for 40 s, and then has to connect again. */
+    private static final long MAX_OUTAGE_NANOS = 43 * Durations.SECOND;
+
     /** Told when fewer than the two machines that a chunk and its parity need have a slot of {@code slotBytes}. */
     public interface FullListener {
         void onFull(int slotBytes, int answerCount);
@@ -134,7 +137,7 @@ public final class CapacitySweep {
             conclusive &= now - firstUnansweredNanos.computeIfAbsent(node, unused -> now) >= UNANSWERED_NANOS;
         }
         if (selector.hasSpace(holder, slotBytes)
-                && !holder.isUnreachableFor(Membership.RESTART_NANOS, context)
+                && !holder.isUnreachableFor(MAX_OUTAGE_NANOS, context)
                 && !holder.getPutFailures().isFailingFor(Membership.RESTART_NANOS, context.getRunningNanos())) {
             machinesWithSpace.add(node.machineId());
             workingSet.addHolder(holder, member -> member.isUnreachable() || !selector.hasSpace(member, slotBytes));

@@ -30,8 +30,8 @@ import java.util.function.Supplier;
 
 /** Parses the body of a borrowed frame. Malformed input throws {@link CorruptedFrameException}. */
 final class MessageDecoder {
-    private static final int MAX_STRING_BYTES = 4096;
-    private static final int MAX_PROBLEM_COUNT = 1024;
+    static final int MAX_STRING_BYTES = 4096;
+    static final int MAX_PROBLEM_COUNT = 1024;
 
     private final Frame frame;
     private final int version;

@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 
 /** Appends frame bodies to a borrowed buffer. {@link MessageDecoder} is the inverse. */
 final class MessageEncoder {
+    private static final String ELLIPSIS = "...";
+
     private final ByteBuf output;
     private final int version;
 
@@ -65,7 +67,8 @@ final class MessageEncoder {
             return FrameType.RENEW;
         } else if (message instanceof PeerMessage.RetainCleanCopies retain) {
             output.writeLong(retain.ownerId()).writeInt(retain.leaseMillis());
-            writeList(retain.groupIds(), output::writeLong);
+            // The holder frees the clean copies of omitted groups, which are on their owner's disk.
+            writeList(truncateList(retain.groupIds(), PeerMessage.MAX_SEQUENCE_COUNT), output::writeLong);
             return FrameType.RETAIN_CLEAN_COPIES;
         } else if (message instanceof PeerMessage.Evict evict) {
             output.writeLong(evict.ownerId());
@@ -123,7 +126,7 @@ final class MessageEncoder {
             writeHealth(reply);
             return FrameType.HEALTH_REPLY;
         } else if (message instanceof PeerMessage.SessionsReply reply) {
-            writeList(reply.sessions(), this::writeSession);
+            writeList(truncateList(reply.sessions(), PeerMessage.MAX_SEQUENCE_COUNT), this::writeSession);
             return FrameType.SESSIONS_REPLY;
         }
         PeerMessage.SummaryReply reply = (PeerMessage.SummaryReply) message;
@@ -204,7 +207,7 @@ final class MessageEncoder {
         writeString(details.build().version());
         writeString(details.build().commit());
         output.writeLong(details.reclaimRemainingBytes());
-        writeList(details.problems(), problem -> {
+        writeList(truncateList(details.problems(), MessageDecoder.MAX_PROBLEM_COUNT), problem -> {
             output.writeBoolean(problem.critical());
             writeString(problem.title());
             writeString(problem.message());
@@ -234,9 +237,19 @@ final class MessageEncoder {
         output.writeByte(value.ordinal());
     }
 
+    /** Truncates a long message, because the receiver would close the connection. Names are far below the limit. */
     void writeString(String value) {
-        output.writeShort(ByteBufUtil.utf8Bytes(value));
-        ByteBufUtil.writeUtf8(output, value);
+        String text = value;
+        if (ByteBufUtil.utf8Bytes(value) > MessageDecoder.MAX_STRING_BYTES) {
+            // A char takes at most 3 bytes.
+            text = value.substring(0, MessageDecoder.MAX_STRING_BYTES / 3 - ELLIPSIS.length()) + ELLIPSIS;
+        }
+        output.writeShort(ByteBufUtil.utf8Bytes(text));
+        ByteBufUtil.writeUtf8(output, text);
+    }
+
+    private static <T> List<T> truncateList(List<T> elements, int maxCount) {
+        return elements.subList(0, Math.min(elements.size(), maxCount));
     }
 
     <T> void writeList(List<T> elements, Consumer<T> elementWriter) {

@@ -1,0 +1,39 @@
+package io.spongepool.node.peer.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.spongepool.core.message.PeerMessage;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The encoder writes nothing for which the decoder would close the connection. */
+class MessageLimitTest {
+    private final ByteBuf body = Unpooled.buffer();
+    private final MessageEncoder encoder = new MessageEncoder(body, Preamble.MAX_VERSION);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"worker:7420, ", "\u20ac", "\ud83d\ude00"})
+    void truncatesLongString(String element) {
+        encoder.writeString(element.repeat(70_000));
+        assertThat(createDecoder(FrameType.ROUTING).readString())
+                .startsWith(element.repeat(100))
+                .endsWith("...");
+    }
+
+    @Test
+    void truncatesGroupsOfCleanCopies() {
+        FrameType type = encoder.writeMessage(new PeerMessage.RetainCleanCopies(
+                1, 1000, LongStream.range(0, 40_000).boxed().toList()));
+        PeerMessage.RetainCleanCopies decoded =
+                (PeerMessage.RetainCleanCopies) createDecoder(type).decodeMessage();
+        assertThat(decoded.groupIds()).hasSize(PeerMessage.MAX_SEQUENCE_COUNT);
+    }
+
+    private MessageDecoder createDecoder(FrameType type) {
+        return new MessageDecoder(new Frame(type, body, Unpooled.EMPTY_BUFFER, 0), Preamble.MAX_VERSION);
+    }
+}
