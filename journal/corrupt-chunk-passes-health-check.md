@@ -10,4 +10,6 @@
   change on the device.
 - **Tests.** `HiddenFaultTest.healthCheckFindsCorruptCopies`, `LocalMemberTest.healthCheckFindsCorruptMemberOnOwner`, and the
   case.
-- **Cost.** COST
+- **Cost.** With 390 MiB on each of four holders, a check took 2.7 to 3.0 s against 1.7 to 1.9 s before; an idle cluster took
+  under 1.7 s in both (three runs each, on a loaded machine with fast disks). In general it adds twice the time in which the
+  fullest holder reads its copies: an estimated 14 s for each GiB on a disk of 150 MiB/s. A restarted node needed that already.
