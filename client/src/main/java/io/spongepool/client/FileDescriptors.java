@@ -58,7 +58,8 @@ final class FileDescriptors {
                 }
             }
             return 0;
-        } catch (IOException | NumberFormatException e) {
+        } catch (IOException | IllegalArgumentException e) {
+            // The latter is a bad number, or the same OutOfMemoryError from a read and the close.
             return 0;
         }
     }

@@ -70,7 +70,7 @@ final class LocalSegment {
                     .equals("xfs")) {
                 file.setLength((long) maxPageCount * PAGE_BYTES);
             }
-        } catch (IOException | OutOfMemoryError ignored) {
+        } catch (IOException | RuntimeException | OutOfMemoryError ignored) {
             // The file then grows with its writes.
         }
     }
@@ -145,7 +145,7 @@ final class LocalSegment {
                 ownFile.seek(offset);
                 ownFile.readFully(target, index, length);
                 return;
-            } catch (IOException e) {
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 lock.lock();
             }
         }

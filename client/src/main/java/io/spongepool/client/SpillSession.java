@@ -244,7 +244,7 @@ public final class SpillSession implements Closeable {
     /** Returns whether a process has the node's listen pipe open. Unlike a handshake, it cannot wait for that process. */
     private static boolean isNodeListening(Path socket) {
         File pipe = new File(PipeLayout.getDirectory(socket).toFile(), PipeLayout.LISTEN_PIPE);
-        if (!pipe.exists()) {
+        if (!pipe.exists() || isAlivePipeEmpty(new File(pipe.getParentFile(), PipeLayout.ALIVE_PIPE))) {
             return false;
         }
         // Opening one end blocks until the other is open.
@@ -258,6 +258,19 @@ public final class SpillSession implements Closeable {
             return true;
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    /** Each caller of {@link #isNodeListening} is briefly a reader of the listen pipe, which others would take for the node. */
+    private static boolean isAlivePipeEmpty(File pipe) {
+        // The node of an earlier release has no such pipe.
+        if (!pipe.exists()) {
+            return false;
+        }
+        try (RandomAccessFile bothEnds = new RandomAccessFile(pipe, "rw")) {
+            return new FileInputStream(bothEnds.getFD()).available() == 0;
+        } catch (IOException e) {
+            return true;
         }
     }
 

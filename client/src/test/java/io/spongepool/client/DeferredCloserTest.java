@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Deferred closes that wait for a frozen node must not delay the sessions of another node. */
 @Timeout(120)
 class DeferredCloserTest {
-    /** The default of the node's {@code session.detached-timeout}. */
+    /** How long a restarted node keeps a detached session whose process it cannot see. */
     private static final Duration DETACHED_TIMEOUT = Duration.ofSeconds(20);
 
     /** Each attempt blocks for {@link NodeConnection#OPEN_TIMEOUT_MILLIS}. */

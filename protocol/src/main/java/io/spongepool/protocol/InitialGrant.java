@@ -46,7 +46,8 @@ public final class InitialGrant {
                     : new InitialGrant(
                             Math.max(0, Long.parseLong(lines[1])),
                             Arrays.asList(Arrays.copyOfRange(lines, 2, lines.length)));
-        } catch (IOException | NumberFormatException e) {
+        } catch (IOException | IllegalArgumentException e) {
+            // The latter is a bad number, or the same OutOfMemoryError from a read and the close.
             return NONE;
         }
     }

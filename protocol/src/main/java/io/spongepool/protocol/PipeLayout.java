@@ -9,6 +9,9 @@ public final class PipeLayout {
     /** The pipe to which a client writes a byte after it has locked its claim file. */
     public static final String LISTEN_PIPE = "listen";
 
+    /** The pipe that the node keeps open and not empty. The kernel discards its bytes when the last process closes it. */
+    public static final String ALIVE_PIPE = "alive";
+
     /** A claim of the node's own user with this prefix needs no lock. */
     public static final String SELF_TEST_PREFIX = "self-test-";
 

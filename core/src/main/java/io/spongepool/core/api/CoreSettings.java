@@ -72,9 +72,9 @@ public interface CoreSettings {
         return Duration.ofSeconds(1);
     }
 
-    /** Returns how long a session whose process is not visible outlives its connection. */
+    /** Returns how long a session whose process is not visible outlives its connection. With a lease, it is under 60 s. */
     default Duration getDetachedSessionTimeout() {
-        return Duration.ofSeconds(20);
+        return Duration.ofSeconds(12);
     }
 
     /** Returns the number of holders among which an owner places new chunks. */

@@ -39,11 +39,14 @@ final class PipeListener implements AutoCloseable {
 
     private static final int LARGE_PIPE_BYTES = 256 << 10;
 
+    private static final ByteBuffer ALIVE_BYTE = ByteBuffer.allocateDirect(1);
+
     private final Path directory;
     private final IoEventLoop loop;
     private final ConnectionAcceptor acceptor;
     private final ByteBuffer discardedBytes = ByteBuffer.allocateDirect(4096);
     private @Nullable WatchedDescriptor listenPipe;
+    private @Nullable FileDescriptor alivePipe;
 
     PipeListener(Path socket, IoEventLoop loop, ConnectionAcceptor acceptor) {
         this.directory = PipeLayout.getDirectory(socket);
@@ -53,11 +56,16 @@ final class PipeListener implements AutoCloseable {
 
     /** Creates the directory and the listen pipe unless they are in use and still exist, and restores their modes. */
     void ensureListening() throws IOException {
-        if (listenPipe == null || !Files.exists(directory.resolve(PipeLayout.LISTEN_PIPE))) {
+        if (listenPipe == null
+                || !Files.exists(directory.resolve(PipeLayout.LISTEN_PIPE))
+                || !Files.exists(directory.resolve(PipeLayout.ALIVE_PIPE))) {
             createDirectory();
         }
         FileModes.setMode(directory.resolve(PipeLayout.LISTEN_PIPE), FileModes.PUBLIC_READ_WRITE);
         FileModes.setMode(directory, FileModes.DROP_DIRECTORY);
+        FileModes.setMode(directory.resolve(PipeLayout.ALIVE_PIPE), FileModes.PUBLIC_READ_WRITE);
+        // Any user can empty the pipe. A write to a full one does nothing.
+        requireNonNull(alivePipe).write(ALIVE_BYTE, 0, 1);
     }
 
     /** Removes the directory. Call it after the event loop has ended. */
@@ -67,6 +75,7 @@ final class PipeListener implements AutoCloseable {
             return;
         }
         try {
+            closeAlivePipe();
             forEachEntry(PipeListener::deleteEntry);
             deleteEntry(directory);
         } catch (IOException e) {
@@ -81,6 +90,8 @@ final class PipeListener implements AutoCloseable {
         }
         FileModes.setMode(directory, 0700);
         forEachEntry(PipeListener::deleteEntry);
+        closeAlivePipe();
+        alivePipe = new FileDescriptor(NamedPipes.createPipe(directory.resolve(PipeLayout.ALIVE_PIPE), true));
         WatchedDescriptor newPipe = new WatchedDescriptor(
                 new FileDescriptor(NamedPipes.createPipe(directory.resolve(PipeLayout.LISTEN_PIPE), true)),
                 events -> acceptClaims());
@@ -90,6 +101,12 @@ final class PipeListener implements AutoCloseable {
         listenPipe = newPipe;
         newPipe.register(loop);
         newPipe.setInterest(true, false);
+    }
+
+    private void closeAlivePipe() throws IOException {
+        if (alivePipe != null) {
+            alivePipe.close();
+        }
     }
 
     private void acceptClaims() {
@@ -103,7 +120,7 @@ final class PipeListener implements AutoCloseable {
 
     private void examineEntry(Path entry) {
         String name = entry.getFileName().toString();
-        if (name.equals(PipeLayout.LISTEN_PIPE)) {
+        if (name.equals(PipeLayout.LISTEN_PIPE) || name.equals(PipeLayout.ALIVE_PIPE)) {
             return;
         }
         try {

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 public final class ThreadPools {
     private static final long KEEP_ALIVE_SECONDS = 10;
     private static final long STOP_TIMEOUT_SECONDS = 5;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private ThreadPools() {}
 
@@ -32,8 +33,15 @@ public final class ThreadPools {
 
     /** Runs {@code task} on {@code pool} after {@code delay}. All pools share the JDK's timer thread. */
     public static void scheduleTask(Executor pool, Duration delay, Runnable task) {
-        CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, pool)
-                .execute(task);
+        CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+                .execute(() -> {
+                    try {
+                        pool.execute(task);
+                    } catch (OutOfMemoryError e) {
+                        // The pool cannot start a thread. The timer would discard the error, and the task with it.
+                        scheduleTask(pool, RETRY_DELAY, task);
+                    }
+                });
     }
 
     /** Stops {@code pool}, and returns whether its tasks finished before the timeout. */

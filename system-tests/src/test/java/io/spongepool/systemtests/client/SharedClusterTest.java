@@ -35,6 +35,7 @@ abstract class SharedClusterTest {
                 .diskBytes(2L << 30)
                 .setting(0, "memory.size", "32m")
                 .setting("staging.size", "32m")
+                .setting("session.detached-timeout", "20s")
                 .start();
         owner = cluster.getNode(0);
     }

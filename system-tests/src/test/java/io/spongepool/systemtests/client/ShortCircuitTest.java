@@ -22,6 +22,7 @@ import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
 import io.spongepool.protocol.InitialGrant;
+import io.spongepool.protocol.PipeLayout;
 import io.spongepool.systemtests.history.Prerequisites;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -259,6 +260,18 @@ class ShortCircuitTest {
             owner.stop();
             verifyFile(writeFile(session, 1, 6 * MIB), 1, 6 * MIB);
             assertThat(session.getStatistics().blockedNanos()).isZero();
+        }
+    }
+
+    /** Each concurrent call of open is such a reader for a moment. */
+    @Test
+    void failsOpenWithoutNodeWhileListenPipeHasAnotherReader() throws Exception {
+        startCluster(builder -> builder);
+        owner.kill();
+        Path pipe = PipeLayout.getDirectory(owner.getSocket()).resolve(PipeLayout.LISTEN_PIPE);
+        RandomAccessFile reader = new RandomAccessFile(pipe.toFile(), "rw");
+        try (reader) {
+            assertThatThrownBy(this::openSession).isInstanceOf(NodeUnavailableException.class);
         }
     }
 

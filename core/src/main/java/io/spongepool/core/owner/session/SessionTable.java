@@ -30,6 +30,9 @@ public final class SessionTable {
     /** A child process that inherited the socket keeps a dead task's session attached. */
     private static final long ATTACHED_CHECK_INTERVAL_NANOS = 3 * Durations.SECOND;
 
+    /** After a restart, a detached session is no sign of a dead task, which may be paused. */
+    private static final long REATTACHMENT_NANOS = 20 * Durations.SECOND;
+
     private final NodeContext context;
     private final Consumer<OwnedFile> fileReleaser;
     private final Map<SessionId, Session> sessions = new LinkedHashMap<>();
@@ -149,6 +152,7 @@ public final class SessionTable {
             return true;
         }
         return !session.isAttached()
+                && context.getRunningNanos() > REATTACHMENT_NANOS
                 && context.getRunningNanos() - session.getDetachNanos()
                         > context.settings.getDetachedSessionTimeout().toNanos()
                 && (processId == 0 || monitor.isHidden(processId));
