@@ -27,12 +27,6 @@ final class LeaseTable {
 
     private static final long REMINDER_INTERVAL_NANOS = Durations.SECOND;
 
-    /**
-     * A lease's duration is logged as the release of the copy {@code DURATION_SEQUENCE_BASE + leaseMillis}. No owner
-     * reaches these sequence numbers, so earlier releases ignore the record, and the log needs no new version.
-     */
-    private static final long DURATION_SEQUENCE_BASE = Long.MAX_VALUE - Integer.MAX_VALUE;
-
     final OwnerAddresses ownerAddresses = new OwnerAddresses();
 
     private final NodeContext context;
@@ -173,7 +167,7 @@ final class LeaseTable {
     }
 
     private static LogRecord createDurationRecord(Lease lease) {
-        return new LogRecord.CopyFreed(lease.ownerId, DURATION_SEQUENCE_BASE + lease.loggedMillis);
+        return new LogRecord.CopyFreed(lease.ownerId, LogRecord.CopyFreed.DURATION_SEQUENCE_BASE + lease.loggedMillis);
     }
 
     void replay(LogRecord record) {
@@ -184,8 +178,8 @@ final class LeaseTable {
             lease.copies.put(copy.sequence, copy);
         } else if (record instanceof LogRecord.CopyFreed freed) {
             Lease lease = leases.computeIfAbsent(freed.ownerId(), Lease::new);
-            if (freed.sequence() > DURATION_SEQUENCE_BASE) {
-                lease.loggedMillis = (int) (freed.sequence() - DURATION_SEQUENCE_BASE);
+            if (freed.isLeaseDuration()) {
+                lease.loggedMillis = (int) (freed.sequence() - LogRecord.CopyFreed.DURATION_SEQUENCE_BASE);
             } else {
                 lease.copies.remove(freed.sequence());
             }

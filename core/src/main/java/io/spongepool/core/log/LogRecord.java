@@ -45,5 +45,15 @@ public sealed interface LogRecord {
     /** Another node's chunk is on this node's disk. */
     record CopyStored(long ownerId, long sequence, int length, int checksum, long address) implements LogRecord {}
 
-    record CopyFreed(long ownerId, long sequence) implements LogRecord {}
+    record CopyFreed(long ownerId, long sequence) implements LogRecord {
+        /**
+         * A lease's duration is logged as the release of the copy {@code DURATION_SEQUENCE_BASE + leaseMillis}. No owner
+         * reaches these sequence numbers, so earlier releases ignore the record, and the log needs no new version.
+         */
+        public static final long DURATION_SEQUENCE_BASE = Long.MAX_VALUE - Integer.MAX_VALUE;
+
+        public boolean isLeaseDuration() {
+            return sequence > DURATION_SEQUENCE_BASE;
+        }
+    }
 }

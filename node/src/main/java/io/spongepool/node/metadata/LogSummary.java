@@ -112,7 +112,7 @@ public final class LogSummary {
             addHolders(committed.sessionNumber(), committed.members());
         } else if (record instanceof LogRecord.CopyStored) {
             heldChunkCount++;
-        } else if (record instanceof LogRecord.CopyFreed) {
+        } else if (record instanceof LogRecord.CopyFreed freed && !freed.isLeaseDuration()) {
             heldChunkCount--;
         } else if (record instanceof LogRecord.SessionOpened opened) {
             sessionsByNumber.putIfAbsent(opened.sessionNumber(), new Session(opened.descriptor(), new HashSet<>()));

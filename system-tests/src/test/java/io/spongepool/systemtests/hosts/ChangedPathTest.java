@@ -67,6 +67,31 @@ class ChangedPathTest {
         assertThat(node.isRunning()).isTrue();
     }
 
+    @Test
+    void refusesChangeUntilHeldChunksAreGone() throws IOException {
+        cluster.close();
+        cluster = LocalCluster.builder(directory)
+                .setting(0, "disk.directories", "")
+                .start();
+        node = cluster.getNode(1);
+        initialConfig = Files.readString(node.getConfigFile());
+        try (SpillSession session = Tasks.openSession(cluster.getNode(0))) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("HELD_CHUNKS") > 0);
+            node.kill();
+            changePaths("memory.directory");
+            assertThatIOException().isThrownBy(node::start).withMessageContaining("0 sessions of running tasks");
+            Files.writeString(node.getConfigFile(), initialConfig);
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+        }
+        await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("HELD_CHUNKS") == 0);
+        node.stop();
+        changePaths("memory.directory");
+        node.start();
+        assertThat(node.isRunning()).isTrue();
+    }
+
     /** That is the state after a start on a full tmpfs. */
     @Test
     void refusesChangeWithoutRecordInMemoryDirectory() throws IOException {

@@ -107,7 +107,7 @@ class LogCopyTest {
             verifyFile(placed, 1, FILE_BYTES);
             assertThatIOException()
                     .isThrownBy(() -> verifyFile(extended, 2, FILE_BYTES))
-                    .withMessageContaining("is not sealed");
+                    .isInstanceOf(DataUnavailableException.class);
             assertThatIOException()
                     .isThrownBy(() -> verifyFile(unknown, 3, FILE_BYTES))
                     .isInstanceOf(DataUnavailableException.class);
