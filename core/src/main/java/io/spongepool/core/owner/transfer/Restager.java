@@ -63,7 +63,9 @@ public final class Restager {
             if (file.isDeleted()) {
                 waitingWrites.remove().data().release();
                 context.schedule(0, () -> write.callback().onFailure(file.createDeletedFailure()));
-            } else if (ledger.getStagedBytes().get() + capacity <= context.settings.getStagingBytes()) {
+            } else if (ledger.getStagedBytes().get() + capacity <= context.settings.getStagingBytes()
+                    // The record of the new placement is longer than the one that it replaces.
+                    && context.environment.metadataLog().canGrow()) {
                 startWrite(waitingWrites.remove(), capacity);
             } else {
                 return;
