@@ -68,6 +68,10 @@ public final class DirectoryLock implements AutoCloseable {
         }
     }
 
+    public boolean isHeld() {
+        return lockedFile != null;
+    }
+
     /** Returns whether the locked file is still in the directory. After a removal or an unmount it is not. */
     public boolean isIntact() {
         LockedFile locked = lockedFile;

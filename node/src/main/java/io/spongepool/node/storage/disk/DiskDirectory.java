@@ -40,6 +40,7 @@ final class DiskDirectory {
 
     final Path path;
     final DirectoryLock lock;
+    final LockFileRestorer lockRestorer;
     private final MountGuard mountGuard;
     private volatile @Nullable Disk disk;
 
@@ -47,6 +48,7 @@ final class DiskDirectory {
         this.path = path;
         this.mountGuard = mountGuard;
         this.lock = new DirectoryLock(path);
+        this.lockRestorer = new LockFileRestorer(path, lock, this::getSegmentPath);
     }
 
     Path getSegmentPath(long id) {
@@ -59,6 +61,7 @@ final class DiskDirectory {
         for (long id : Files.notExists(path) ? List.<Long>of() : Directories.listFileNumbers(path, FILE_PREFIX)) {
             try {
                 files.add(Map.entry(id, Files.readAttributes(getSegmentPath(id), BasicFileAttributes.class)));
+                lockRestorer.addSegment(id);
             } catch (NoSuchFileException ignored) {
                 // The node has deleted it meanwhile.
             }
@@ -75,6 +78,7 @@ final class DiskDirectory {
     Attachment attach() throws IOException {
         Mount mount = mountGuard.checkMounted(path);
         lock.ensureLocked();
+        lockRestorer.recordDirectory();
         Optional<Path> device = BlockDevices.findDevice(mount);
         Optional<Path> underlyingDisk = Optional.empty();
         Optional<Path> dirtyLimitFile = Optional.empty();
@@ -95,12 +99,17 @@ final class DiskDirectory {
 
     /** Without the lock, the files may be another node's, or the path may lead to the file system below a mount. */
     void checkIdentity() throws IOException {
+        if (lock.isIntact()) {
+            return;
+        }
+        lockRestorer.restoreLockFile();
         if (!lock.isIntact()) {
             throw new IOException("The directory was removed, unmounted or replaced");
         }
     }
 
     SegmentFiles.Sample takeSample() throws IOException {
+        lockRestorer.checkSegments();
         checkIdentity();
         lock.checkWritable();
         Disk current = requireNonNull(disk);

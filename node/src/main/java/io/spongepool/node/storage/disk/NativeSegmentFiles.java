@@ -212,7 +212,9 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
                 () -> {
                     try {
                         directory.checkIdentity();
-                        return copy.run();
+                        Boolean result = copy.run();
+                        directory.lockRestorer.addSegment(segmentId);
+                        return result;
                     } finally {
                         slots.forEach(Payload::release);
                     }
@@ -342,6 +344,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
                 releasers,
                 () -> {
                     directory.checkIdentity();
+                    directory.lockRestorer.removeSegment(segmentId);
                     Files.deleteIfExists(directory.getSegmentPath(segmentId));
                     descriptors.closeSegment(segmentId);
                     markers.removeSegment(segmentId);
