@@ -91,6 +91,11 @@ final class TaskDirectory {
         try {
             // The mount point of a failed directory may be empty, and must stay so.
             state = healthy && settings.shortCircuit() ? prepareDirectory() : State.UNUSABLE;
+            if (!settings.shortCircuit() && FileModes.isOwnDirectory(path)) {
+                // It is left from a start with another setting. The removal fails while running tasks have files in it.
+                FileModes.setMode(path, FileModes.TRAVERSABLE_DIRECTORY);
+                Files.delete(path);
+            }
         } catch (IOException e) {
             LOGGER.debug("Tasks cannot use {}", path, e);
             state = State.UNUSABLE;

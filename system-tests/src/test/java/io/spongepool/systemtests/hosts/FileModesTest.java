@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,22 @@ class FileModesTest {
             await().atMost(Tasks.TIMEOUT)
                     .until(() -> callLibc("getxattr", pipes.toString(), ACL_ATTRIBUTE, null, 0L) < 0);
             verifyModes(sharedModes);
+        }
+    }
+
+    @Test
+    void removesTaskDirectoryAfterShortCircuitIsTurnedOff() throws IOException {
+        try (LocalCluster cluster = LocalCluster.builder(directory)
+                .nodeCount(1)
+                .enableShortCircuit()
+                .start()) {
+            LocalNode node = cluster.getNode(0);
+            Path tasks = node.getDiskDirectory().resolve("tasks");
+            await().atMost(Tasks.TIMEOUT).until(() -> Files.exists(tasks));
+            node.stop();
+            Files.writeString(node.getConfigFile(), "short-circuit.size=0\n", StandardOpenOption.APPEND);
+            node.start();
+            await().atMost(Tasks.TIMEOUT).until(() -> Files.notExists(tasks));
         }
     }
 
