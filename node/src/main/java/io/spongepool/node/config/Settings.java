@@ -43,7 +43,7 @@ public final class Settings {
             "node.host",
             AUTO,
             HOST,
-            "The name or address at which other nodes reach this one. `auto` is the machine's host name. If another node has that name, this one advertises its IP address.");
+            "The name or address at which other nodes reach this one. `auto` is the machine's host name at the first start since the boot. If another node has that name, this one advertises its IP address.");
     public static final Setting<Integer> NODE_PORT = defineSetting(
             "node.port",
             "7420",
@@ -67,7 +67,7 @@ public final class Settings {
             "rack.id",
             AUTO,
             NAME,
-            "This node's rack; holders in the same rack are preferred. `auto` is the output of `rack.script`, or `/default-rack` without one.");
+            "This node's rack; holders in the same rack are preferred. `auto` is the output of `rack.script`, or `/default-rack` without one. A new rack takes effect at a start without other nodes' chunks.");
     public static final Setting<Path> RACK_SCRIPT = defineSetting(
             "rack.script",
             NONE,
