@@ -197,8 +197,11 @@ public final class NodeCore {
                 owner.endSession(request.sessionId(), sender.address());
                 context.send(sender, new PeerMessage.LoadReply(request.requestId(), holder.getLoad()));
             } else if (message instanceof PeerMessage.Dismiss request) {
-                tracker.getSilentMembers().dismissMember(request.address());
-                context.send(sender, new PeerMessage.LoadReply(request.requestId(), holder.getLoad()));
+                tracker.getSilentMembers()
+                        .dismissMember(
+                                request.address(),
+                                () -> context.send(
+                                        sender, new PeerMessage.LoadReply(request.requestId(), holder.getLoad())));
             } else {
                 holder.onRequest(sender, message);
             }

@@ -156,7 +156,9 @@ final class Node {
         EventFile eventFile = new EventFile(allDirectories, isWritable);
         nodeCore.getProblems().restoreEvents(eventFile.readEvents(), eventFile::writeEvents);
         RosterFile rosterFile = new RosterFile(allDirectories, isWritable);
-        nodeCore.getSilentMembers().restoreRoster(rosterFile.readRoster(), rosterFile::writeRoster);
+        nodeCore.getSilentMembers().restoreRoster(rosterFile.readRoster(), (roster, onStored) -> {
+            var unused = rosterFile.writeRoster(roster).thenRunAsync(onStored, core);
+        });
         LocalSettings localSettings = ComponentSettings.createLocalSettings(config);
         GrantPublisher grantPublisher =
                 new GrantPublisher(localSettings, nodeCore.getGrantService(), disk, disks::isAttached, core);

@@ -88,7 +88,13 @@ final class StatusFixture {
     void startNode(SimulatedNode node) {
         node.start();
         if (node == nodes.get(0)) {
-            node.execute(core -> core.getSilentMembers().restoreRoster(storedRoster, roster -> storedRoster = roster));
+            node.execute(core -> core.getSilentMembers()
+                    .restoreRoster(
+                            storedRoster,
+                            (roster, onStored) -> node.process.schedule(SECOND / 100, () -> {
+                                storedRoster = roster;
+                                onStored.run();
+                            })));
         }
     }
 

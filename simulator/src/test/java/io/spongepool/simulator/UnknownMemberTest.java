@@ -67,6 +67,19 @@ class UnknownMemberTest {
         assertThat(cluster.waitUntilHealthy(seed, 20)).isEmpty();
     }
 
+    @Test
+    void dismissalSurvivesImmediateRestartOfSeed() {
+        StatusFixture cluster = new StatusFixture(1, 6);
+        SimulatedNode seed = cluster.nodes.get(0);
+        cluster.nodes.subList(1, 3).forEach(cluster::killNode);
+        cluster.queue.runFor(10 * SECOND);
+        assertThat(cluster.<String>callCluster(seed, (admin, callback) -> admin.dismissMember("n1", callback)))
+                .isEqualTo("Dismissed n1");
+        cluster.killNode(seed);
+        cluster.startNode(seed);
+        assertThat(cluster.waitUntilHealthy(seed, 20)).isEmpty();
+    }
+
     /** The seed is upgraded from release 0.1.0, and so has no roster, while an owner cannot reach it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public final class SilentMemberTable {
     private final NodeContext context;
     private final Supplier<List<NodeInfo>> reportingMembers;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
-    private @Nullable Consumer<Roster> storage;
+    private @Nullable BiConsumer<Roster, Runnable> storage;
     private long restoredHistoryNanos;
     private long storedHistoryNanos;
     private long downCount;
@@ -37,8 +37,8 @@ public final class SilentMemberTable {
         this.reportingMembers = reportingMembers;
     }
 
-    /** Adds the members of the previous process's {@code stored} roster, and passes each later one to {@code output}. */
-    public void restoreRoster(Roster stored, Consumer<Roster> output) {
+    /** Adds the members of the previous process's {@code stored} roster, and passes each later one to {@code output}, with a task to run on the core executor after the write. */
+    public void restoreRoster(Roster stored, BiConsumer<Roster, Runnable> output) {
         storage = output;
         restoredHistoryNanos = stored.historyMillis() * Durations.MILLISECOND;
         storedHistoryNanos = restoredHistoryNanos;
@@ -50,10 +50,16 @@ public final class SilentMemberTable {
         reportingMembers.get().forEach(node -> entries.remove(node.address()));
     }
 
-    public void dismissMember(String address) {
-        if (entries.remove(address) != null) {
-            changed = true;
+    /** Runs {@code onStored} once a restart would no longer undo the dismissal. */
+    public void dismissMember(String address, Runnable onStored) {
+        boolean removed = entries.remove(address) != null;
+        if (removed) {
             context.environment.eventLog().info("Dismissed member " + address);
+        }
+        if (removed && storage != null) {
+            storeRoster(storage, onStored);
+        } else {
+            onStored.run();
         }
     }
 
@@ -92,17 +98,24 @@ public final class SilentMemberTable {
         changed |= downCount != previousDownCount
                 || (storedHistoryNanos < Membership.RESTART_NANOS && getHistoryNanos() >= Membership.RESTART_NANOS);
         if (changed && storage != null && !reporting.isEmpty()) {
-            changed = false;
-            storedHistoryNanos = getHistoryNanos();
-            // A member that reports now may open a session before the next process hears from it.
-            storage.accept(new Roster(
-                    roster.historyMillis(),
-                    Stream.concat(
-                                    reporting.stream().map(node -> new SilentMember(node, 0, false)),
-                                    roster.members().stream())
-                            .limit(PeerMessage.MAX_MEMBER_COUNT)
-                            .toList()));
+            storeRoster(storage, () -> {});
         }
+    }
+
+    private void storeRoster(BiConsumer<Roster, Runnable> output, Runnable onStored) {
+        Roster roster = createRoster();
+        changed = false;
+        storedHistoryNanos = getHistoryNanos();
+        // A member that reports now may open a session before the next process hears from it.
+        output.accept(
+                new Roster(
+                        roster.historyMillis(),
+                        Stream.concat(
+                                        reportingMembers.get().stream().map(node -> new SilentMember(node, 0, false)),
+                                        roster.members().stream())
+                                .limit(PeerMessage.MAX_MEMBER_COUNT)
+                                .toList()),
+                onStored);
     }
 
     Roster createRoster() {

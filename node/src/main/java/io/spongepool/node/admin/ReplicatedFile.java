@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -45,6 +46,7 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
     private final Predicate<Path> isWritable;
     private final Class<T> type;
     private final List<Replica> replicas;
+    private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
     /** {@code isWritable} may block. It must reject a directory whose disk is not mounted. */
     ReplicatedFile(List<Path> directories, Predicate<Path> isWritable, String fileName, Class<T> type) {
@@ -75,8 +77,19 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
                 .max(Comparator.comparingLong(Document::writeMillis));
     }
 
-    void writeDocument(T document) {
-        replicas.forEach(replica -> replica.executor().execute(() -> writeCopy(replica.file(), document)));
+    /** The result completes when one copy has {@code document} or the next one, and never if no write succeeds. */
+    synchronized CompletionStage<Void> writeDocument(T document) {
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        // A queued write is discarded in favor of a later one.
+        CompletableFuture<Void> previous = lastWrite;
+        lastWrite = written;
+        replicas.forEach(replica -> replica.executor().execute(() -> {
+            if (writeCopy(replica.file(), document)) {
+                written.complete(null);
+                previous.complete(null);
+            }
+        }));
+        return written;
     }
 
     private Optional<T> readCopy(Path file) {
@@ -94,9 +107,9 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
         return Optional.empty();
     }
 
-    private void writeCopy(Path file, Document document) {
+    private boolean writeCopy(Path file, Document document) {
         if (!isWritable.test(file.resolveSibling(""))) {
-            return;
+            return false;
         }
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
         try {
@@ -105,8 +118,10 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
                     temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             Files.writeString(temporaryFile, GSON.toJson(document), StandardOpenOption.DSYNC);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            return true;
         } catch (IOException e) {
             LOG.info("Cannot write {}: {}", file, DisplayText.describeError(e));
+            return false;
         }
     }
 }

@@ -6,6 +6,7 @@ import io.spongepool.core.message.SilentMember;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -40,7 +41,8 @@ public final class RosterFile {
         return file.readDocument().map(RosterFile::toRoster).orElse(new Roster(0, List.of()));
     }
 
-    public void writeRoster(Roster roster) {
+    /** The result completes when one copy is written, and never if none can be. */
+    public CompletionStage<Void> writeRoster(Roster roster) {
         long nowMillis = System.currentTimeMillis();
         List<StoredMember> members = roster.members().stream()
                 .map(member -> new StoredMember(
@@ -50,7 +52,7 @@ public final class RosterFile {
                         member.isDown() ? nowMillis - member.silenceMillis() : 0,
                         member.idle()))
                 .toList();
-        file.writeDocument(new StoredRoster(FORMAT_VERSION, nowMillis, roster.historyMillis(), members));
+        return file.writeDocument(new StoredRoster(FORMAT_VERSION, nowMillis, roster.historyMillis(), members));
     }
 
     private static Roster toRoster(StoredRoster stored) {
