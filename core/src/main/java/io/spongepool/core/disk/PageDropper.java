@@ -22,7 +22,7 @@ final class PageDropper {
         final RangeSet ranges = new RangeSet();
         final List<Runnable> callbacks = new ArrayList<>();
         int attemptCount;
-        /** The completed repeats since the last eviction, without those that had to spare untracked ranges. */
+        /** The completed repeats since the last eviction, or since the segment last waited for its disk. */
         int repeatCount;
         /** A repeat may drop pooled neighbors. */
         boolean urgent;
@@ -50,7 +50,7 @@ final class PageDropper {
                 .sum();
     }
 
-    /** Returns the part of {@link #getUndroppedBytes} that is unconfirmed, or that not every alignment was tried on. */
+    /** Returns the part of {@link #getUndroppedBytes} that waits for its disk, or that not every alignment was tried on. */
     long getDroppableBytes() {
         return undroppedEvictions.values().stream()
                 .filter(drops -> drops.urgent && drops.repeatCount < ALIGNMENTS.size())
@@ -100,7 +100,7 @@ final class PageDropper {
                     repeatingSegments.remove(segment);
                     if (drops.equals(undroppedEvictions.get(segment))) {
                         drops.residentBytes -= previousBytes;
-                        drops.repeatCount = segment.untrackedRanges.isEmpty() ? drops.repeatCount + 1 : 0;
+                        drops.repeatCount = waitsForDisk(segment) ? 0 : drops.repeatCount + 1;
                         undroppedEvictions.values().removeIf(other -> other.residentBytes == 0);
                     }
                 });
@@ -112,6 +112,15 @@ final class PageDropper {
                 }
             }
         });
+    }
+
+    /** A file system that has become read-only keeps its dirty pages, even those of freed slots, until its unmount. */
+    private static boolean waitsForDisk(Segment segment) {
+        return !segment.untrackedRanges.isEmpty() || segment.volume.getState() == Volume.State.FAILED;
+    }
+
+    private static boolean isAboutToBeDeleted(Segment segment) {
+        return segment.liveRanges.isEmpty() && !waitsForDisk(segment);
     }
 
     private static RangeSet alignRanges(Segment segment, Drops drops) {
@@ -140,8 +149,11 @@ final class PageDropper {
     /** Without {@code eviction}, pages that stay are not dropped again. */
     private void dropRanges(
             Segment segment, List<Range> requestedRanges, @Nullable Drops eviction, Runnable onComplete) {
-        List<Range> ranges = excludeUnconfirmedPages(segment, requestedRanges, eviction != null && eviction.urgent);
-        if (segment.liveRanges.isEmpty() || ranges.isEmpty()) {
+        // A missing file has no pages to drop or to count.
+        List<Range> ranges = segment.located
+                ? excludeUnconfirmedPages(segment, requestedRanges, eviction != null && eviction.urgent)
+                : List.of();
+        if (isAboutToBeDeleted(segment) || ranges.isEmpty()) {
             scheduler.schedule(0, onComplete);
             return;
         }
@@ -149,7 +161,7 @@ final class PageDropper {
                 callback -> segment.volume.files.drop(segment.id, ranges, callback),
                 Callback.of(
                         residentBytesByRange -> {
-                            if (eviction != null && !segment.liveRanges.isEmpty()) {
+                            if (eviction != null && !isAboutToBeDeleted(segment)) {
                                 residentBytesByRange.forEach(
                                         (range, bytes) -> addUndropped(segment, range, bytes, eviction.urgent));
                             }

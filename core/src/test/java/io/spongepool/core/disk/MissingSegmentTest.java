@@ -43,6 +43,17 @@ class MissingSegmentTest extends StoreTestBase {
     }
 
     @Test
+    void countsNoPagesOfMissingFileAsUndropped() {
+        restartStore(List.of(ADDRESS), disk);
+
+        evictSlots(List.of(ADDRESS), true);
+        clock.runForMillis(100);
+
+        assertThat(evictionCount).isOne();
+        assertThat(store.getUndroppedBytes()).isZero();
+    }
+
+    @Test
     void readWaitsForDirectoryThatIsListedLast() {
         unmountDirectory(disk);
         unmountDirectory(otherDisk);

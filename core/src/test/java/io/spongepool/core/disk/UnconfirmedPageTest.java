@@ -82,6 +82,20 @@ class UnconfirmedPageTest extends StoreTestBase {
         assertThat(disk.getCachedBytes()).isZero();
     }
 
+    /** The large page stands in for the dirty pages of a read-only file system, which no call drops. */
+    @Test
+    void countsFreedSlotsThatStayCachedInFailedDirectory() {
+        disk.largePageBytes = 64 * MIB;
+
+        List<Long> addresses = writeRefusedSlots();
+        freeSlots(addresses);
+        clock.runForMillis(60_000);
+
+        assertThat(store.getDroppableBytes()).isEqualTo(4 * MIB);
+        disk.failures.clear();
+        measureMillisUntil(() -> store.getDroppableBytes() == 0);
+    }
+
     @Test
     void punchesNoHoleBesideRefusedSlots() {
         List<Long> addresses = writeRefusedSlots();
@@ -162,8 +176,9 @@ class UnconfirmedPageTest extends StoreTestBase {
     private List<Long> writeRefusedSlots() {
         startStore(disk);
         List<Long> addresses = writeSlots(4, MIB, 1);
-        disk.failures.put("writeBack", Failure.Kind.UNAVAILABLE);
-        disk.failures.put("writeTestBlock", Failure.Kind.UNAVAILABLE);
+        for (String methodName : List.of("writeBack", "writeTestBlock", "unlink")) {
+            disk.failures.put(methodName, Failure.Kind.UNAVAILABLE);
+        }
         evictSlots(addresses, true);
         measureMillisUntil(() -> evictionCount == 4);
         return addresses;

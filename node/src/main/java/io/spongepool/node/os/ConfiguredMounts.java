@@ -1,6 +1,7 @@
 package io.spongepool.node.os;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,8 @@ public final class ConfiguredMounts {
         if (Files.isDirectory(directory) && Files.isReadable(directory)) {
             try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory, glob)) {
                 stream.forEach(entries::add);
+            } catch (DirectoryIteratorException e) {
+                throw new IOException("Cannot list " + directory, e);
             }
         }
         return entries;

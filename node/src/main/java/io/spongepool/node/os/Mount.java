@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A line of /proc/self/mountinfo.
@@ -45,9 +46,11 @@ public record Mount(Path mountPoint, String deviceNumber, String type, String so
         return type.equals("autofs");
     }
 
-    /** Returns one character for each byte, because paths have no defined encoding. */
+    /** Returns one character for each byte, because paths have no defined encoding. They may contain carriage returns. */
     static List<String> readLines(Path file) throws IOException {
-        return Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+        return Stream.of(Files.readString(file, StandardCharsets.ISO_8859_1).split("\n", -1))
+                .filter(line -> !line.isEmpty())
+                .toList();
     }
 
     static Mount parseLine(String line) {

@@ -56,6 +56,14 @@ class MountTest {
     }
 
     @Test
+    void readsMountPointWithCarriageReturn(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("mountinfo"), "46 22 0:42 / /a\rb rw - tmpfs share rw\n");
+
+        assertThat(Mount.readLines(file).stream().map(Mount::parseLine).map(Mount::mountPoint))
+                .containsExactly(Path.of("/a\rb"));
+    }
+
+    @Test
     void descendsToTheDiskBelowLogicalVolumesButNotBelowAnArray(@TempDir Path sysfs) throws IOException {
         Path disk = Files.createDirectories(sysfs.toRealPath().resolve("sda"));
         Path partition = Files.createDirectories(disk.resolve("sda2"));

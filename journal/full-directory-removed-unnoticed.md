@@ -1,0 +1,13 @@
+# A directory that was removed on a full disk was recreated without a repair
+
+- **Found by** an independent tester of holders and disks, a model.
+- **Symptom.** A holder lost its chunks, `--wait-healthy` passed, and one crash then lost data.
+- **Cause.** A full directory took no samples, which check its identity. Its recovery recreated it, and ignored the files that
+  the listing lacked.
+- **Fix.** A full directory is sampled instead of attached again, so a removal fails it. Each listing also reports the slots
+  of the live segments that it lacks.
+- **Limit.** A directory is listed only at the start and while it is full or failed. A single file that is removed at another
+  time stays readable through its descriptor, or is found by a read or a scrub.
+- **Tests.** `MissingSegmentTest.failsFullDirectoryThatWasRemoved` and `reportsSlotsOfFileThatWasRemovedFromFullDirectory`,
+  and the case.
+- **Cost.** None.
