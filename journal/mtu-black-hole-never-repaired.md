@@ -9,6 +9,9 @@
   timeout on an intact connection is a slow disk, and does not count.
 - **Options rejected by reading.** A padded handshake would also stop renewals, so a fault at the owner's port would expire
   all its leases. A periodic probe would cost each holder's disk a seek for each owner.
+- **Failed attempt.** The first version kept the failure of a holder whose copies were all damaged, and so could not be probed.
+  A holder that rebooted during a probe was never used again. Simulator seed 2872 showed it, and
+  `holderThatRebootsDuringProbeIsUsedAgain` tests it.
 - **Limit.** An idle owner notices the fault only when a test spill breaks the connection. An owner of release 0.2.0 sends no
   probe.
 - **Tests.** The three tests of stalled payloads and `holderWithSlowDiskIsNotUnreachable` in `HiddenFaultTest`, and the case.

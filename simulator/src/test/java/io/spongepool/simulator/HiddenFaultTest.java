@@ -111,6 +111,26 @@ class HiddenFaultTest {
         assertThat(cluster.owner.getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isZero();
     }
 
+    /** With two holders, only the rebooted one can take the repairs, and it has no copy left to probe. */
+    @Test
+    void holderThatRebootsDuringProbeIsUsedAgain() {
+        StatusFixture small = new StatusFixture(1, 3);
+        SimulatedNode rebooted = small.nodes.get(1);
+        small.client.append(0, 0, StatusFixture.CHUNK_BYTES, true, Callback.of(length -> {}, small.failures::add));
+        small.queue.runFor(3 * SECOND);
+        small.network.interceptor = (receiver, message, delivery) -> {
+            if (receiver == rebooted && message instanceof PeerMessage.Get) {
+                small.rebootNode(rebooted);
+                small.network.interceptor = (node, next, nextDelivery) -> nextDelivery.run();
+                small.owner.execute(core -> core.getPeerListener().onDisconnect(rebooted.info.address()));
+            } else {
+                delivery.run();
+            }
+        };
+        assertThat(small.waitUntilHealthy(rebooted, 60)).isEmpty();
+        assertThat(small.owner.getStatus().get(Metric.REPAIRED_CHUNKS_TOTAL)).isPositive();
+    }
+
     @Test
     void holderWithSlowDiskIsNotUnreachable() {
         cluster.writeFile();

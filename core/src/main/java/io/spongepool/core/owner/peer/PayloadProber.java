@@ -53,15 +53,13 @@ public final class PayloadProber {
 
     private void sendProbeIfDue(RemoteHolder holder) {
         PayloadHealth health = holder.getHealth().getPayloadHealth();
-        if (holder.getLease().getCopies().isEmpty()) {
-            // Nothing could show a recovery. The probe stays due, and tests the holder's next copy.
-            health.clearFailure();
-        } else if (health.isProbeDue(context.getNanos()) && !holder.isUnreachable()) {
+        if (health.isProbeDue(context.getNanos()) && !holder.isUnreachable()) {
             holder.getLease().getCopies().entrySet().stream()
                     .limit(MAX_CANDIDATE_COUNT)
                     .filter(copy -> !copy.getValue().isDamaged())
                     .max(Map.Entry.comparingByValue(PROBE_PREFERENCE))
-                    .ifPresent(copy -> sendProbe(holder, copy.getKey(), copy.getValue()));
+                    // Without an intact copy, nothing could show a recovery. The probe stays due for the next copy.
+                    .ifPresentOrElse(copy -> sendProbe(holder, copy.getKey(), copy.getValue()), health::clearFailure);
         }
     }
 
