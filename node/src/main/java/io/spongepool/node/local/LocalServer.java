@@ -35,7 +35,10 @@ public final class LocalServer implements AutoCloseable {
     private static final int STREAM_SHARE_DIVISOR = 8;
 
     private final IoEventLoopGroup eventLoops;
+
+    /** Serves no connection, since any user can lengthen a scan of the pipe directory. */
     private final IoEventLoop listenerLoop;
+
     private final Path socket;
     private final SegmentDirectory segmentDirectory;
     private final PipeListener pipeListener;
@@ -48,7 +51,9 @@ public final class LocalServer implements AutoCloseable {
                 Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
                 new DefaultThreadFactory("spongepool-local", true),
                 EpollIoHandler.newFactory());
-        listenerLoop = eventLoops.next();
+        listenerLoop = new MultiThreadIoEventLoopGroup(
+                        1, new DefaultThreadFactory("spongepool-accept", true), EpollIoHandler.newFactory())
+                .next();
         ConnectionAcceptor acceptor = new ConnectionAcceptor(eventLoops, context);
         pipeListener = new PipeListener(socket, listenerLoop, acceptor);
         socketListener = new SocketListener(socket, listenerLoop, acceptor);
@@ -95,7 +100,9 @@ public final class LocalServer implements AutoCloseable {
     /** Closes all connections and removes the socket. Sessions stay, so that clients can reattach after a restart. */
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly(10, TimeUnit.SECONDS);
+        for (IoEventLoopGroup group : List.of(listenerLoop, eventLoops)) {
+            group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly(10, TimeUnit.SECONDS);
+        }
         pipeListener.close();
     }
 

@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,9 @@ final class PipeListener implements AutoCloseable {
 
     /** A user's pipes have 64 MiB in all by default, after which new ones get 8 KiB. */
     private static final int MAX_LARGE_PIPE_CONNECTIONS = 64;
+
+    /** A scan deletes a user's further unlocked entries at once, because each slows every later connection. */
+    private static final int MAX_PENDING_ENTRIES_PER_USER = 256;
 
     private static final int LARGE_PIPE_BYTES = 256 << 10;
 
@@ -112,13 +117,14 @@ final class PipeListener implements AutoCloseable {
     private void acceptClaims() {
         try {
             requireNonNull(listenPipe).fd().read(discardedBytes, 0, discardedBytes.capacity());
-            forEachEntry(this::examineEntry);
+            Map<Integer, Integer> pendingCountsByUser = new HashMap<>();
+            forEachEntry(entry -> examineEntry(entry, pendingCountsByUser));
         } catch (IOException e) {
             LOGGER.warn("Cannot accept connections in {}: {}", directory, e.toString());
         }
     }
 
-    private void examineEntry(Path entry) {
+    private void examineEntry(Path entry, Map<Integer, Integer> pendingCountsByUser) {
         String name = entry.getFileName().toString();
         if (name.equals(PipeLayout.LISTEN_PIPE) || name.equals(PipeLayout.ALIVE_PIPE)) {
             return;
@@ -126,6 +132,7 @@ final class PipeListener implements AutoCloseable {
         try {
             BasicFileAttributes attributes =
                     Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+            int userId = FileModes.getOwnerId(entry);
             FileLockOwner owner =
                     attributes.isRegularFile() && name.endsWith(PipeLayout.CLAIM_SUFFIX) && Files.isReadable(entry)
                             ? findClaimOwner(entry)
@@ -135,6 +142,9 @@ final class PipeListener implements AutoCloseable {
             if (owner != null) {
                 acceptClaim(entry, name.substring(0, name.length() - PipeLayout.CLAIM_SUFFIX.length()), owner);
             } else if (attributes.size() > 0 || Math.abs(ageMillis) > CLAIM_TIMEOUT_MILLIS) {
+                deleteEntry(entry);
+            } else if (!(attributes.isOther() && userId == ProcessUsers.OWN_USER_ID)
+                    && pendingCountsByUser.merge(userId, 1, Integer::sum) > MAX_PENDING_ENTRIES_PER_USER) {
                 deleteEntry(entry);
             }
         } catch (IOException e) {

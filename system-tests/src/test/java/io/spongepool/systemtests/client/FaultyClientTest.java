@@ -96,6 +96,17 @@ class FaultyClientTest {
         assertThat(pipes.resolve(name + PipeLayout.REQUEST_SUFFIX)).doesNotExist();
     }
 
+    @Test
+    void deletesExcessOfUnlockedClaimsBeforeTheyExpire() throws IOException {
+        Path pipes = PipeLayout.getDirectory(node.getSocket());
+        for (int index = 0; index < 1000; index++) {
+            Files.createFile(pipes.resolve(index + PipeLayout.CLAIM_SUFFIX));
+        }
+        Files.write(pipes.resolve(PipeLayout.LISTEN_PIPE), new byte[1]);
+        // Claims expire after 60 s.
+        await().atMost(Duration.ofSeconds(40)).until(() -> pipes.toFile().list().length < 300);
+    }
+
     private interface Transfer {
         void sendBytes() throws IOException;
     }
