@@ -5,8 +5,10 @@ import static io.spongepool.client.LocalSegment.PAGE_BYTES;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a spill file that are in the task's own segments, and a checksum of each page of them. The checksums are
@@ -27,10 +29,17 @@ final class LocalFile {
     /** The heap that the file's streams are charged, or -1 once it is deleted. Guarded by the store's monitor. */
     long bufferBytes;
 
+    /** The neighbors in the store's list of finished files. Guarded by the store's monitor. */
+    @Nullable
+    LocalFile previousFinished;
+
+    @Nullable
+    LocalFile nextFinished;
+
     private final LocalStore store;
 
-    /** This and the next fields do not change between {@link #finishWriting} and the end of the last read. */
-    private final ArrayList<LocalExtent> extents = new ArrayList<>(1);
+    /** After {@link #finishWriting}, the list does not change, but {@link #moveExtents} may replace it. */
+    private volatile ArrayList<LocalExtent> extents = new ArrayList<>(1);
 
     private int[] checksums = {};
     private volatile long length;
@@ -84,6 +93,23 @@ final class LocalFile {
             counted = true;
             store.fileCount.incrementAndGet();
         }
+        store.addFinishedFile(this);
+    }
+
+    /** Call it after {@link #finishWriting}. */
+    List<LocalExtent> getExtents() {
+        return extents;
+    }
+
+    /** Copies the pages that a finished file has in {@code source} to free pages, or returns false if those run out. */
+    boolean moveExtents(LocalSegment source, byte[] buffer) throws IOException {
+        for (int index = 0; index < extents.size(); index++) {
+            LocalExtent extent = extents.get(index);
+            if (extent.segment.equals(source) && !moveExtent(index, buffer)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**
@@ -91,22 +117,20 @@ final class LocalFile {
      * lets other files reuse the pages, so the caller checks for that afterwards.
      */
     void readPages(long position, byte[] target, int offset, int count, CRC32 crc) throws IOException {
-        try {
-            for (int readCount = 0; readCount < count; ) {
-                long callPosition = position + readCount;
-                LocalExtent extent = findExtent(callPosition);
-                int callBytes = (int)
-                        Math.min(Math.min(MAX_CALL_BYTES, count - readCount), extent.getEndPosition() - callPosition);
-                if (callBytes <= 0) {
-                    throw new IOException("The pages were freed");
+        while (true) {
+            List<LocalExtent> current = extents;
+            // The pages of a replaced list may have been freed during the read.
+            try {
+                readExtents(current, position, target, offset, count, crc);
+                if (isCurrent(current)) {
+                    return;
                 }
-                extent.segment.readBytes(extent.getSegmentOffset(callPosition), target, offset + readCount, callBytes);
-                verifyPages(callPosition, target, offset + readCount, callBytes, crc);
-                readCount += callBytes;
+            } catch (IOException e) {
+                if (isCurrent(current)) {
+                    Arrays.fill(target, offset, offset + count, (byte) 0);
+                    throw e;
+                }
             }
-        } catch (IOException e) {
-            Arrays.fill(target, offset, offset + count, (byte) 0);
-            throw e;
         }
     }
 
@@ -114,6 +138,7 @@ final class LocalFile {
     synchronized boolean delete() {
         deleted = true;
         store.releaseBuffers(this);
+        store.removeFinishedFile(this);
         store.storedBytes.addAndGet(-length);
         store.fileCount.addAndGet(counted ? -1 : 0);
         boolean shrunk = false;
@@ -122,6 +147,75 @@ final class LocalFile {
             shrunk |= extent.pageCount > 0 && store.trimExtent(extent, 0);
         }
         return shrunk;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each move creates a list.
+    private boolean isCurrent(List<LocalExtent> list) {
+        return list == extents;
+    }
+
+    private void readExtents(List<LocalExtent> list, long position, byte[] target, int offset, int count, CRC32 crc)
+            throws IOException {
+        for (int readCount = 0; readCount < count; ) {
+            long callPosition = position + readCount;
+            LocalExtent extent = findExtent(list, callPosition);
+            int callBytes =
+                    (int) Math.min(Math.min(MAX_CALL_BYTES, count - readCount), extent.getEndPosition() - callPosition);
+            if (callBytes <= 0) {
+                throw new IOException("The pages were freed");
+            }
+            extent.segment.readBytes(extent.getSegmentOffset(callPosition), target, offset + readCount, callBytes);
+            verifyPages(callPosition, target, offset + readCount, callBytes, crc);
+            readCount += callBytes;
+        }
+    }
+
+    /** Replaces the extent at {@code index} by copies. The monitor is not held while they are written, so a delete need not wait. */
+    private boolean moveExtent(int index, byte[] buffer) throws IOException {
+        LocalExtent extent = extents.get(index);
+        long endPosition;
+        synchronized (this) {
+            endPosition = Math.min(length, extent.getEndPosition());
+        }
+        ArrayList<LocalExtent> copies = new ArrayList<>();
+        try {
+            for (long position = extent.position; position < endPosition; ) {
+                copies.ensureCapacity(copies.size() + 1);
+                LocalExtent copy =
+                        store.allocateFreePages(position, countPages(Math.min(buffer.length, endPosition - position)));
+                if (copy == null) {
+                    return false;
+                }
+                copies.add(copy);
+                int count = (int) (Math.min(endPosition, copy.getEndPosition()) - position);
+                extent.segment.readBytes(extent.getSegmentOffset(position), buffer, 0, count);
+                try {
+                    copy.segment.writeBytes(copy.getSegmentOffset(position), buffer, 0, count);
+                } catch (IOException e) {
+                    store.recordFailure(copy.segment);
+                    throw e;
+                }
+                position += count;
+            }
+            replaceExtent(index, copies);
+            return true;
+        } finally {
+            while (!copies.isEmpty()) {
+                store.trimExtent(copies.remove(copies.size() - 1), 0);
+            }
+        }
+    }
+
+    /** Takes the extents out of {@code copies}, unless there are none or the file is deleted. */
+    private synchronized void replaceExtent(int index, List<LocalExtent> copies) {
+        if (!deleted && !copies.isEmpty()) {
+            ArrayList<LocalExtent> replacement = new ArrayList<>(extents);
+            LocalExtent extent = replacement.remove(index);
+            replacement.addAll(index, copies);
+            extents = replacement;
+            copies.clear();
+            store.trimExtent(extent, 0);
+        }
     }
 
     private long getCapacity() {
@@ -181,7 +275,7 @@ final class LocalFile {
         }
     }
 
-    private LocalExtent findExtent(long position) {
+    private static LocalExtent findExtent(List<LocalExtent> extents, long position) {
         int low = 0;
         for (int high = extents.size() - 1; low < high; ) {
             int middle = (low + high + 1) >>> 1;

@@ -119,6 +119,11 @@ final class LocalSegment {
         minMissingAlignment = Integer.MAX_VALUE;
     }
 
+    /** Returns the number of free pages that other files may take. */
+    int countReusablePages() {
+        return failed || dedicated ? 0 : pageCount - usedPageCount;
+    }
+
     /** Returns the number of removed pages. */
     int removeTrailingFreePages() {
         int oldPageCount = pageCount;

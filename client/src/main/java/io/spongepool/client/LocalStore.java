@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ final class LocalStore {
     /** Each segment keeps a descriptor. */
     private static final int MAX_DEDICATED_SEGMENTS = 256;
 
+    /** Fewer free bytes in the shared segments are not compacted. */
+    private static final long MIN_SPARSE_BYTES = 4 << 20;
+
     private static final long WRITER_IDLE_NANOS = 20_000_000;
     private static final long FAILURE_BACKOFF_NANOS = 1_000_000_000;
 
@@ -75,8 +79,15 @@ final class LocalStore {
     private volatile long descriptorShortageNanos = failureNanos;
     private volatile int writerCount = 1;
     private volatile boolean closed;
+    private volatile boolean sparsenessPossible;
     private volatile int dedicatedCount;
     private long bufferBytes;
+
+    /** The head of the list of finished files that have pages. */
+    private @Nullable LocalFile lastFinishedFile;
+
+    /** The segment whose files are being moved, which takes no new pages. */
+    private @Nullable LocalSegment evacuatedSegment;
 
     /** The directories that the node has last published. */
     private volatile List<String> lastDirectories;
@@ -230,6 +241,9 @@ final class LocalStore {
         synchronized (this) {
             segment.freePages(extent.startPage + keptPageCount, extent.pageCount - keptPageCount);
             extent.pageCount = keptPageCount;
+            if (keptPageCount == 0 && !segment.dedicated) {
+                sparsenessPossible = true;
+            }
             if (segment.dedicated && keptPageCount > 0 && !closed) {
                 // No other file can use the pages that this one had allocated in advance.
                 allocatedBytes = allocatedBytes - (long) segment.removeTrailingFreePages() * PAGE_BYTES;
@@ -272,15 +286,101 @@ final class LocalStore {
         file.bufferBytes = -1;
     }
 
+    /** Makes the pages of {@code file} movable. */
+    synchronized void addFinishedFile(LocalFile file) {
+        file.previousFinished = lastFinishedFile;
+        if (lastFinishedFile != null) {
+            lastFinishedFile.nextFinished = file;
+        }
+        lastFinishedFile = file;
+    }
+
+    /** Does nothing if {@code file} was not added. */
+    synchronized void removeFinishedFile(LocalFile file) {
+        if (file.previousFinished != null) {
+            file.previousFinished.nextFinished = file.nextFinished;
+        }
+        if (file.nextFinished != null) {
+            file.nextFinished.previousFinished = file.previousFinished;
+        } else if (file.equals(lastFinishedFile)) {
+            lastFinishedFile = file.previousFinished;
+        }
+        file.previousFinished = null;
+        file.nextFinished = null;
+    }
+
+    synchronized List<LocalFile> listFinishedFiles() {
+        List<LocalFile> files = new ArrayList<>();
+        for (LocalFile file = lastFinishedFile; file != null; file = file.previousFinished) {
+            files.add(file);
+        }
+        return files;
+    }
+
+    /** Returns whether {@link #isSparse} may hold. */
+    boolean mayBeSparse() {
+        return sparsenessPossible && allocatedBytes - storedBytes.get() >= MIN_SPARSE_BYTES;
+    }
+
+    /** Returns whether a segment's files would fit in the others, and half of its pages are free. */
+    synchronized boolean isSparse() {
+        sparsenessPossible = selectSparseSegment(null) != null;
+        return sparsenessPossible;
+    }
+
+    /** Selects a sparse segment whose used pages are all counted in {@code movablePageCounts}, and stops allocating from it. */
+    synchronized @Nullable LocalSegment startEvacuation(Map<LocalSegment, Long> movablePageCounts) {
+        evacuatedSegment = selectSparseSegment(movablePageCounts);
+        return evacuatedSegment;
+    }
+
+    synchronized void finishEvacuation() {
+        evacuatedSegment = null;
+    }
+
+    /** Returns up to {@code maxPageCount} free pages for the bytes at {@code position}, or null. The store does not grow. */
+    synchronized @Nullable LocalExtent allocateFreePages(long position, int maxPageCount) {
+        LocalSegment segment = isSuspended() ? null : selectSegment(0, 1, false, false);
+        if (segment == null) {
+            return null;
+        }
+        LocalExtent extent = new LocalExtent(segment, segment.findFreePages(0, 1, false), 0, position);
+        extent.pageCount = segment.allocatePages(extent.startPage, maxPageCount, 0);
+        return extent;
+    }
+
     /** Deletes all segments. Idempotent. */
     synchronized void close() {
         closed = true;
         FREE_BUFFER_BYTES.addAndGet(bufferBytes);
         bufferBytes = 0;
+        lastFinishedFile = null;
         while (!segments.isEmpty()) {
             segments.remove(segments.size() - 1).delete();
         }
         allocatedBytes = 0;
+    }
+
+    /** Returns the sparse segment with the most free pages. With null {@code movablePageCounts}, all pages count as movable. */
+    private @Nullable LocalSegment selectSparseSegment(@Nullable Map<LocalSegment, Long> movablePageCounts) {
+        long freePageCount = 0;
+        for (int index = 0; index < segments.size(); index++) {
+            freePageCount += segments.get(index).countReusablePages();
+        }
+        LocalSegment selectedSegment = null;
+        for (int index = 0; index < segments.size() && freePageCount * PAGE_BYTES >= MIN_SPARSE_BYTES; index++) {
+            LocalSegment segment = segments.get(index);
+            int reusableCount = segment.countReusablePages();
+            if (reusableCount >= segment.usedPageCount
+                    && segment.usedPageCount > 0
+                    && freePageCount - reusableCount >= segment.usedPageCount
+                    && (selectedSegment == null || reusableCount > selectedSegment.countReusablePages())
+                    && (movablePageCounts == null
+                            || movablePageCounts.getOrDefault(segment, 0L) >= segment.usedPageCount)) {
+                selectedSegment = segment;
+            }
+        }
+        return selectedSegment;
     }
 
     private boolean isSuspended() {
@@ -339,7 +439,7 @@ final class LocalStore {
             LocalSegment segment = segments.get(index);
             boolean busy = segment.writerThreadId != threadId && nowNanos - segment.allocationNanos < WRITER_IDLE_NANOS;
             busyCount += busy ? 1 : 0;
-            if (segment.failed || segment.dedicated || (exclusive && busy)) {
+            if (segment.failed || segment.dedicated || segment.equals(evacuatedSegment) || (exclusive && busy)) {
                 continue;
             }
             if (segment.usedPageCount < segment.pageCount && segment.findFreePages(filePage, alignment, false) >= 0) {

@@ -73,6 +73,7 @@ final class NodeSession {
     long refusalExpiryNanos;
 
     private final LocalStore store;
+    private final SegmentCompactor compactor;
     private final ByteBuffer identity;
     private TierBytes storedBytes = TierBytes.ZERO;
     private @Nullable AppendPipeline lastWriter;
@@ -97,6 +98,7 @@ final class NodeSession {
         this.memory = memory;
         lock = memory.lock;
         store = session.store;
+        compactor = new SegmentCompactor(session);
         ByteBuffer random = session.randomBytes.duplicate();
         SessionId id = new SessionId(random.getLong(), random.getLong());
         String containerId = Objects.toString(System.getenv("CONTAINER_ID"), "");
@@ -439,6 +441,7 @@ final class NodeSession {
             unmappedPool.freeIdleSegments();
             if (registered && !closed) {
                 grants.onTick();
+                compactor.onTick();
             }
         }
 
