@@ -53,6 +53,7 @@ final class AppendPipeline extends BufferHolder implements Runnable {
     ByteBuffer awaitSpace(int callBytes) throws IOException {
         checkWritable();
         while (!overflowing && !view.hasRemaining()) {
+            StackProbe.requireCallStack();
             advanceBuffer(callBytes);
             checkWritable();
         }
@@ -117,6 +118,7 @@ final class AppendPipeline extends BufferHolder implements Runnable {
         file.checkUsable();
         RequestFailure failure = appends.getFailure();
         if (failure != null && !overflowing && (writeFailure == null || !appends.hasRefusedBytes())) {
+            StackProbe.requireCallStack();
             flushBuffer(0);
             file.endOffset.set(appends.getAcknowledgedOffset());
             if (!appends.hasRefusedBytes()) {

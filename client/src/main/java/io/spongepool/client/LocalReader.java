@@ -95,6 +95,7 @@ final class LocalReader {
     }
 
     private void readPages(long position, byte[] target, int offset, int length) throws IOException {
+        StackProbe.requireCallStack();
         try {
             file.readPages(position, target, offset, length, crc);
         } catch (IOException e) {

@@ -467,6 +467,7 @@ final class LocalStore {
         long minBytes = Math.max(MIN_SEGMENT_BYTES, FIRST_SEGMENTS_BYTES / Math.max(1, directories.size()));
         long bytes = Math.max(minBytes, Math.min(MAX_SEGMENT_BYTES, allocatedBytes / 6));
         int pageCount = (int) (Long.highestOneBit(bytes) / PAGE_BYTES);
+        boolean accessible = false;
         for (int count = 0; count < directories.size(); count++) {
             String directory =
                     directories.get(Math.floorMod(namePrefix.hashCode() + number + count, directories.size()));
@@ -479,11 +480,13 @@ final class LocalStore {
                 }
                 return segment;
             }
+            // A passing shortage of descriptors must not limit the session to the temporary directory.
+            accessible |= new File(directory).canWrite();
         }
         // Others can list this directory, so the name must not have the secret.
         String temporaryName =
                 "spongepool-" + Integer.toHexString(name.hashCode()) + Long.toHexString(System.nanoTime());
-        LocalSegment segment = allocatedBytes < InitialGrant.MAX_TEMPORARY_BYTES
+        LocalSegment segment = !accessible && allocatedBytes < InitialGrant.MAX_TEMPORARY_BYTES
                 ? tryCreateTemporarySegment(temporaryName, pageCount)
                 : null;
         if (segment == null) {
@@ -501,10 +504,12 @@ final class LocalStore {
             return null;
         }
         try {
-            boolean isPrivate = directory.setExecutable(false, false)
-                    && directory.setExecutable(true, true)
-                    && directory.list().length == 0;
-            return isPrivate ? tryCreateSegment(new File(directory, "segment"), pageCount, false) : null;
+            boolean restricted = directory.setExecutable(false, false) && directory.setExecutable(true, true);
+            // Null without a free descriptor.
+            String[] names = directory.list();
+            return restricted && names != null && names.length == 0
+                    ? tryCreateSegment(new File(directory, "segment"), pageCount, false)
+                    : null;
         } finally {
             directory.delete();
         }

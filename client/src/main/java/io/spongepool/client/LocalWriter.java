@@ -104,6 +104,7 @@ final class LocalWriter {
     }
 
     private int appendBytes(byte[] source, int offset, int length, boolean last) throws IOException {
+        StackProbe.requireCallStack();
         int count = 0;
         while (true) {
             long limitBytes = session.store.getLimitBytes();

@@ -68,6 +68,7 @@ final class NodeFile {
     }
 
     NodeInputStream openInputStream() throws IOException {
+        StackProbe.requireCallStack();
         session.lock.lock();
         try {
             checkUsable();
@@ -168,6 +169,7 @@ final class NodeFile {
     void completeSeal() throws IOException {
         UnacknowledgedAppends appends = unsealedAppends;
         if (appends != null) {
+            StackProbe.requireCallStack();
             appends.sealAcknowledgedBytes();
             unsealedAppends = null;
         }
@@ -175,6 +177,7 @@ final class NodeFile {
 
     /** Waits for the reply to a seal in the background. Returns the payload if the node does not have it. */
     byte @Nullable [] awaitRefusedPayload() throws IOException {
+        StackProbe.requireCallStack();
         session.lock.lock();
         try {
             while (unconfirmedBytes > 0 && refusedPayload == null) {

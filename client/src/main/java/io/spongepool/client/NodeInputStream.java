@@ -22,6 +22,7 @@ final class NodeInputStream {
     /** Reads a range that the file has into {@code array} at {@code index} or, if that is null, into {@code buffer}. */
     void readBytes(long position, byte @Nullable [] array, @Nullable ByteBuffer buffer, int index, int length)
             throws IOException {
+        StackProbe.requireLockStack();
         pipeline.file.completeSeal();
         byte[] payload = pipeline.file.unconfirmedBytes == 0 ? null : pipeline.file.awaitRefusedPayload();
         if (payload != null) {
@@ -48,6 +49,7 @@ final class NodeInputStream {
                 copiedBytes += count;
             }
             if (position + length == fileLength) {
+                StackProbe.requireCallStack();
                 pipeline.releaseResources();
             } else {
                 pipeline.finishCall(position + length);
@@ -59,6 +61,7 @@ final class NodeInputStream {
 
     /** Releases the buffers. Any thread may call it. */
     void close() {
+        StackProbe.requireCallStack();
         pipeline.releaseResources();
     }
 }

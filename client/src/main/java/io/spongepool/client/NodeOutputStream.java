@@ -41,6 +41,7 @@ final class NodeOutputStream {
     /** Appends a range of {@code array} or, if that is null, of {@code buffer}. */
     void writeBytes(byte @Nullable [] array, @Nullable ByteBuffer buffer, int startIndex, int length)
             throws IOException {
+        StackProbe.requireLockStack();
         lock.lock();
         try {
             pipeline.checkWritable();

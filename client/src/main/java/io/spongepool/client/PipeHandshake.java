@@ -5,6 +5,7 @@ import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -25,7 +26,10 @@ final class PipeHandshake {
 
     private PipeHandshake() {}
 
-    /** Blocks until the node has answered or {@code transport} is closed. Overwrites {@code scratch}. */
+    /** Blocks until the node has answered or {@code transport} is closed. Overwrites {@code scratch}.
+     *
+     * @throws ConnectException if no process reads the listen pipe
+     */
     static void connect(Transport transport, Path directory, ByteBuffer scratch) throws IOException {
         ByteBuffer random = RandomBytes.readBytes(2 * Long.BYTES);
         String name = Long.toHexString(random.getLong()) + "-" + Long.toHexString(random.getLong());
@@ -40,7 +44,11 @@ final class PipeHandshake {
             for (long pollNanos = MIN_POLL_NANOS; claim.exists(); pollNanos += pollNanos / 2) {
                 // Fails if no node has the pipe open. Another process may have taken an earlier byte.
                 scratch.clear().limit(1);
-                listenPipe.write(scratch);
+                try {
+                    listenPipe.write(scratch);
+                } catch (IOException e) {
+                    throw new ConnectException(e.getMessage());
+                }
                 pollNanos = Math.min(pollNanos, MAX_POLL_NANOS);
                 LockSupport.parkNanos(pollNanos);
             }

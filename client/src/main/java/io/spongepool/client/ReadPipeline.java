@@ -93,10 +93,12 @@ final class ReadPipeline extends BufferHolder {
         boolean mismatch = false;
         while (blockOffset != verifiedOffset) {
             if (current == null || !current.containsOffset(blockOffset)) {
+                StackProbe.requireCallStack();
                 awaitRange(blockOffset, position + callBytes, mismatch);
             }
             if (!verifyBlock(requireNonNull(current), blockOffset)) {
                 boolean repeated = (current.accessFlags & FrameHeader.VERIFY) != 0;
+                StackProbe.requireCallStack();
                 evictBuffers();
                 if (repeated) {
                     throw new DataUnavailableException("Checksum mismatch in " + file + " at position "
@@ -160,6 +162,7 @@ final class ReadPipeline extends BufferHolder {
         if (remainingBytes > PAGE_BYTES || !isLongCall(lastCallBytes, shareBytes)) {
             return;
         }
+        StackProbe.requireCallStack();
         memory.lock.lock();
         try {
             TransferBuffer page = remainingBytes == 0 ? null : memory.allocatePrivateBuffer(session, 1);

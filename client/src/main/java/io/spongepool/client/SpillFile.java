@@ -78,6 +78,7 @@ public final class SpillFile {
      * session has ended.
      */
     public void delete() throws IOException {
+        StackProbe.requireCallStack();
         NodeFile part;
         boolean firstCall;
         synchronized (this) {
@@ -126,6 +127,7 @@ public final class SpillFile {
     }
 
     private SpillOutputStream startWriting(@Nullable OutputStream overflow) throws IOException {
+        StackProbe.requireCallStack();
         synchronized (this) {
             checkUsable();
             if (state != State.CREATED) {

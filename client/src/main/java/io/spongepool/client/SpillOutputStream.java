@@ -92,6 +92,7 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
     /** Blocks until all bytes written so far are acknowledged. {@link #flush} does nothing. */
     public void sync() throws IOException {
         checkWritable();
+        StackProbe.requireCallStack();
         flushLocalBytes(false);
         if (nodeOutput != null) {
             nodeOutput.awaitAcknowledgment();
@@ -109,6 +110,7 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
         if (!open) {
             return;
         }
+        StackProbe.requireCallStack();
         open = false;
         boolean whole = false;
         try {
@@ -151,6 +153,7 @@ public final class SpillOutputStream extends OutputStream implements WritableByt
         if (localWriter == null) {
             return;
         }
+        StackProbe.requireCallStack();
         ByteBuffer unwrittenBytes = localWriter.releaseBuffer();
         localWriter = null;
         NodeSession node = file.session.startNode();

@@ -94,6 +94,7 @@ public final class SpillSession implements Closeable {
 
     /** A null {@code memory} selects that of the JVM. */
     static SpillSession open(Path socket, String taskName, @Nullable ClientMemory memory) throws IOException {
+        StackProbe.requireCallStack();
         // A character has at most 3 bytes.
         if (taskName.length() > ProtocolLimits.MAX_NAME_BYTES / 3) {
             WireText.encodeName("taskName", taskName);
@@ -126,6 +127,7 @@ public final class SpillSession implements Closeable {
         if (bytes < 0) {
             throw new IllegalArgumentException("bytes must not be negative: " + bytes);
         }
+        StackProbe.requireCallStack();
         expectedBytes = bytes;
         reportUsage();
     }
@@ -141,6 +143,7 @@ public final class SpillSession implements Closeable {
      * #close}, or while the node is down, the division among tiers is the last one that the node reported.
      */
     public SpillStatistics getStatistics() {
+        StackProbe.requireCallStack();
         NodeSession current = node;
         TierBytes bytes = current == null ? TierBytes.ZERO : current.fetchWrittenBytes();
         return new SpillStatistics(
@@ -159,6 +162,7 @@ public final class SpillSession implements Closeable {
      */
     @Override
     public void close() throws IOException {
+        StackProbe.requireCallStack();
         NodeSession current;
         synchronized (this) {
             if (closed) {

@@ -9,6 +9,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.InvocationTargetException;
+import java.net.ConnectException;
 import java.net.ProtocolFamily;
 import java.net.SocketAddress;
 import java.net.StandardProtocolFamily;
@@ -19,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.GatheringByteChannel;
 import java.nio.channels.ScatteringByteChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +36,9 @@ final class Transport {
 
     private static volatile boolean socketsInitialized;
 
+    /** When the socket of the last node that has answered over pipes was created. It ends together with those pipes. */
+    private static volatile long pipeSocketMillis;
+
     private final List<Closeable> resources = new ArrayList<>(8);
     private @Nullable ScatteringByteChannel input;
     private @Nullable GatheringByteChannel output;
@@ -42,9 +47,16 @@ final class Transport {
 
     /** Connects over the node's pipes, or over its socket if it has none that this process can use. {@code scratch} is direct memory. */
     void connect(Path socket, ByteBuffer scratch) throws IOException {
+        long socketMillis = socket.toFile().lastModified();
         try {
             PipeHandshake.connect(this, PipeLayout.getDirectory(socket), scratch);
+            recordPipeConnection(socket.toFile().lastModified());
         } catch (IOException pipeFailure) {
+            // The JDK's socket classes fail for good, also for the task, if the heap is full at their first use.
+            boolean nodeDown = pipeFailure instanceof ConnectException || pipeFailure instanceof NoSuchFileException;
+            if (socketMillis == 0 || (nodeDown && socketMillis == pipeSocketMillis)) {
+                throw new IOException("Cannot connect over its pipes: " + pipeFailure, pipeFailure);
+            }
             connectSocket(socket, pipeFailure);
         }
     }
@@ -121,6 +133,10 @@ final class Transport {
         channel.connect(address);
         input = channel;
         output = channel;
+    }
+
+    private static void recordPipeConnection(long socketMillis) {
+        pipeSocketMillis = socketMillis;
     }
 
     private static void recordSocketInitialization() {

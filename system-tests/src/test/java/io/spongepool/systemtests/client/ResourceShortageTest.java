@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session survives each shortage in the task's JVM, as a local file does. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -70,6 +72,29 @@ class ResourceShortageTest {
         startTask("direct-memory", 0, 1024, "-XX:MaxDirectMemorySize=4m");
         restartNode();
         assertSuccess();
+    }
+
+    @Test
+    void spillsThroughNodeWithoutFreeDescriptors() throws IOException {
+        startTask("first-spill", 64, 256);
+        assertSuccess();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 64})
+    void releasesLocksAfterStackOverflow(int grantMib) throws IOException {
+        startTask("stack", grantMib, 1024);
+        assertSuccess();
+    }
+
+    /** If the heap were full at that time, their initialization would fail for the JVM's life. */
+    @Test
+    void reconnectsWithoutInitializingSocketClasses() throws IOException {
+        Path log = directory.resolve("classes.log");
+        startTask("reconnect", 0, 1024, "-Xlog:class+load:file=" + log);
+        restartNode();
+        assertSuccess();
+        assertThat(log).content().contains("PipeHandshake").doesNotContain("SocketChannelImpl");
     }
 
     @Test

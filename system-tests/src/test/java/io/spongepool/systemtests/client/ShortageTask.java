@@ -11,17 +11,21 @@ import io.spongepool.client.SpillSession;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /** Tasks that exhaust a resource of their JVM. Arguments: the node's socket and the name of the task. */
 final class ShortageTask {
     /** More than the node grants. */
     private static final int LARGE_FILE_BYTES = 80 * MIB;
+
+    private static final byte[] RECORD = new byte[40_000];
 
     private static volatile boolean atThreadLimit;
 
@@ -46,6 +50,9 @@ final class ShortageTask {
             case "heap" -> exhaustHeap(socket);
             case "threads" -> exhaustThreads(socket);
             case "descriptors" -> exhaustDescriptors(socket);
+            case "first-spill" -> spillWithoutDescriptors(socket);
+            case "stack" -> exhaustStack(socket);
+            case "reconnect" -> reconnectSession(socket);
             case "timeout" -> readDuringShortage(socket);
             case "sessions" -> openManySessions(socket);
             case "direct-memory" -> exhaustDirectMemory(socket);
@@ -97,15 +104,9 @@ final class ShortageTask {
             files.add(writeFile(session, files.size(), MIB));
             verifyFile(files.get(files.size() - 1), files.size() - 1, MIB);
         }
-        List<InputStream> inputs = new ArrayList<>();
-        try {
-            while (true) {
-                inputs.add(new FileInputStream("/dev/null"));
-            }
-        } catch (IOException e) {
-            if (inputs.size() < 30) {
-                throw new AssertionError("The client has left " + inputs.size() + " descriptors", e);
-            }
+        List<InputStream> inputs = takeAllDescriptors();
+        if (inputs.size() < 30) {
+            throw new AssertionError("The client has left " + inputs.size() + " descriptors");
         }
         awaitRestart();
         for (int seed = 0; seed < files.size(); seed++) {
@@ -114,6 +115,74 @@ final class ShortageTask {
         for (InputStream input : inputs) {
             input.close();
         }
+    }
+
+    private static void spillWithoutDescriptors(Path socket) throws IOException {
+        // The class path has directories, so the first spill loads all classes.
+        SpillSession firstSession = SpillSession.open(socket, "first");
+        verifyFile(writeFile(firstSession, 1, LARGE_FILE_BYTES), 1, LARGE_FILE_BYTES);
+        SpillSession session = SpillSession.open(socket, "task");
+        while (!session.isRegistered()) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        List<InputStream> inputs = takeAllDescriptors();
+        verifyFile(writeFile(session, 2, MIB), 2, MIB);
+        for (InputStream input : inputs) {
+            input.close();
+        }
+    }
+
+    private static List<InputStream> takeAllDescriptors() {
+        List<InputStream> inputs = new ArrayList<>();
+        try {
+            while (true) {
+                inputs.add(new FileInputStream("/dev/null"));
+            }
+        } catch (IOException e) {
+            return inputs;
+        }
+    }
+
+    private static void exhaustStack(Path socket) throws IOException {
+        try (SpillSession session = SpillSession.open(socket, "task")) {
+            SpillFile file = writeFile(session, 1, 200_000);
+            verifyFile(file, 1, 200_000);
+            for (int round = 0; round < 20; round++) {
+                callAtEachDepth(session, file);
+            }
+            // A lock that this thread has leaked blocks only the others.
+            CompletableFuture.runAsync(() -> {
+                        try {
+                            verifyFile(file, 1, 200_000);
+                            verifyFile(writeFile(session, 2, 4 * MIB), 2, 4 * MIB);
+                            session.close();
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    })
+                    .join();
+        }
+    }
+
+    /** Uses the client at the end of the stack, and then with one more free frame each time, until that succeeds. */
+    @SuppressWarnings("InfiniteRecursion")
+    private static void callAtEachDepth(SpillSession session, SpillFile file) throws IOException {
+        try {
+            callAtEachDepth(session, file);
+        } catch (StackOverflowError e) {
+            file.openInputStream().read(RECORD);
+            SpillFile newFile = session.createFile();
+            SpillOutputStream output = newFile.openOutputStream();
+            output.write(RECORD);
+            output.close();
+            newFile.delete();
+        }
+    }
+
+    private static void reconnectSession(Path socket) throws IOException {
+        SpillFile file = writeFile(SpillSession.open(socket, "task"), 1, 500_000);
+        awaitRestart();
+        verifyFile(file, 1, 500_000);
     }
 
     private static void readDuringShortage(Path socket) throws IOException {
