@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -124,7 +125,16 @@ final class PemFile {
         }
         PosixFileAttributeView view =
                 Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
-        view.setGroup(attributes.group());
+        try {
+            view.setGroup(attributes.group());
+        } catch (FileSystemException e) {
+            // Only root and the group's members may set it, and it matters only if it decides who can read.
+            if (permissions.contains(PosixFilePermission.GROUP_READ)
+                    && !permissions.contains(PosixFilePermission.OTHERS_READ)) {
+                throw new IOException(
+                        "Cannot keep the group " + attributes.group() + " of " + reference + "; run this as root", e);
+            }
+        }
         view.setPermissions(permissions);
         view.setOwner(attributes.owner());
     }
