@@ -23,6 +23,7 @@ import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.owner.Owner;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.port.Environment;
+import io.spongepool.core.port.Network;
 import io.spongepool.core.status.Build;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
@@ -160,15 +161,23 @@ public final class NodeCore {
     }
 
     private PeerMessage answerHealthRequest(PeerMessage.HealthRequest request) {
+        Network network = context.environment.network();
+        boolean holdsChunks = !holder.describeHeldChunks().owners().isEmpty();
         if (request.sequenceMark() == Reconciliation.VERIFY_MARK) {
+            if (holdsChunks) {
+                network.startReachabilityCheck();
+            }
             holder.requestVerification();
             owner.getScrubber().requestVerification();
         }
         HeldChunks held = holder.describeHeldChunks();
+        Reconciliation reconciliation = owner.getRedundancy().reconcileHolders(request.sequenceMark());
+        // The problem of an unreachable holder reaches the requester only with a later report.
+        boolean unconfirmed = holdsChunks && (network.isCheckingReachability() || !network.acceptsConnections());
         return new PeerMessage.HealthReply(
                 request.requestId(),
                 holder.getLoad(),
-                owner.getRedundancy().reconcileHolders(request.sequenceMark()),
+                unconfirmed ? reconciliation.addPendingHolder() : reconciliation,
                 new HeldChunks(
                         held.owners(),
                         held.unverifiedCount() + owner.getScrubber().countPendingMembers()));

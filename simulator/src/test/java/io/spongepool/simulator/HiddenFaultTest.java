@@ -191,7 +191,7 @@ class HiddenFaultTest {
         assertThat(holder.getStatus().summary().load().diskFreeBytes()).isZero();
         assertThat(holder.getStatus().summary().load().memoryFreeBytes()).isZero();
         assertThat(cluster.waitUntilHealthy(holder, 20))
-                .containsExactly("n1 holds chunks, and other nodes cannot connect to it");
+                .containsExactly("n1 is checking its holders", "n1 holds chunks, and other nodes cannot connect to it");
         cluster.network.interceptor = (receiver, message, delivery) -> delivery.run();
         assertSafeAfterHealthCheck(2);
         assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isZero();
@@ -201,6 +201,26 @@ class HiddenFaultTest {
         node.faultyUntilNanos = Long.MAX_VALUE;
         node.silentlyCorrupt = true;
         node.disk.corruptSlots(1);
+    }
+
+    @Test
+    void healthCheckWaitsForFreshDialOfEachHolder() {
+        cluster.writeFile();
+        holder.reachabilityCheckNanos = 10 * SECOND;
+        cluster.queue.schedule(10 * SECOND, () -> holder.acceptsConnections = false);
+        assertThat(cluster.waitUntilHealthy(cluster.owner, 60)).isEmpty();
+        assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isZero();
+    }
+
+    @Test
+    void healthCheckWaitsForHolderThatItCannotAskToVerify() {
+        cluster.writeFile();
+        SimulatedNode checkingNode = cluster.nodes.get(2);
+        checkingNode.blockedPeers = List.of(holder);
+        assertThat(cluster.waitUntilHealthy(checkingNode, 60))
+                .singleElement()
+                .asString()
+                .startsWith("n1 holds chunks");
     }
 
     /** As the real transport does, this breaks the connection 5 s after a payload has stalled. */

@@ -222,6 +222,9 @@ final class HealthCheck {
                     : address + " is checking its holders";
         }
         NodeSummary summary = member.getSummary();
+        if (summary != null && !member.answersProbes() && ReportedObstacles.holdsChunks(summary)) {
+            return address + " holds chunks, and cannot be asked from here to verify them; use another node";
+        }
         if (summary != null) {
             long requiredNanos = reportLifetimeNanos + (summary.sessionCount() == 0 ? Durations.SECOND : RENEWAL_NANOS);
             return member.getCleanReportNanos(startNanos) >= requiredNanos

@@ -61,9 +61,13 @@ final class MemberEvidence {
         return changeNanos;
     }
 
+    boolean answersProbes() {
+        return probeRequestNanos != Durations.NEVER;
+    }
+
     /** Returns whether the member answers probes, but none so far that was sent after {@code startNanos}. */
     boolean isAwaitingProbe(long startNanos) {
-        return probeRequestNanos != Durations.NEVER && probeRequestNanos < startNanos;
+        return answersProbes() && probeRequestNanos < startNanos;
     }
 
     /** Returns whether the answer is from a comparison with all holders that started after {@code startNanos}. */

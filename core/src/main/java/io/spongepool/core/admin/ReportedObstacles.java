@@ -71,7 +71,7 @@ final class ReportedObstacles {
                                 : "holds chunks of an owner that no tracker lists"));
     }
 
-    private static boolean holdsChunks(NodeSummary member) {
+    static boolean holdsChunks(NodeSummary member) {
         return member.lentBytes() + member.heldDiskBytes() > 0;
     }
 }

@@ -12,4 +12,9 @@ public record Reconciliation(long ownerId, long sequenceMark, int pendingHolderC
 
     /** Like {@link #NO_MARK}, and has the receiver verify its copies. An older release only returns it as the mark. */
     public static final long VERIFY_MARK = -2;
+
+    /** Counts the sender itself as a holder whose confirmation is missing. */
+    public Reconciliation addPendingHolder() {
+        return new Reconciliation(ownerId, sequenceMark, pendingHolderCount + 1, degradedStripeCount);
+    }
 }

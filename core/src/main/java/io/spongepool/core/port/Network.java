@@ -24,6 +24,14 @@ public interface Network {
         return true;
     }
 
+    /** Has another node dial this one, since established connections outlast a new firewall rule. */
+    default void startReachabilityCheck() {}
+
+    /** Returns whether {@link #acceptsConnections} may still change as a result of {@link #startReachabilityCheck}. */
+    default boolean isCheckingReachability() {
+        return false;
+    }
+
     /** Returns whether the handshake of an inbound connection has failed in the last seconds. */
     default boolean rejectsHandshakes() {
         return false;

@@ -144,6 +144,16 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public void startReachabilityCheck() {
+        connector.routing.startReachabilityCheck();
+    }
+
+    @Override
+    public boolean isCheckingReachability() {
+        return context.reachability.isPending();
+    }
+
+    @Override
     public boolean rejectsHandshakes() {
         return context.seedFailures.hasInboundRejection();
     }

@@ -170,6 +170,15 @@ final class RoutingProtocol {
         }
     }
 
+    /** Checks now, unless no peer could be asked. */
+    void startReachabilityCheck() {
+        if (!context.settings.seeds().isEmpty()
+                && !router.listEstablishedRoutes(router.listAddresses()).isEmpty()
+                && context.reachability.requestCheck()) {
+            checkReachability();
+        }
+    }
+
     private void dialBack(Route requestRoute, Peer peer) {
         Route route = router.createRoute(Destination.createExact(peer.node().address()), null);
         if (route != null) {

@@ -40,6 +40,20 @@ class ReachabilityCheckTest {
     }
 
     @Test
+    void requestedCheckIsPendingUntilItHasResult() {
+        List<String> peers = List.of("only");
+        check.recordSuccess();
+        assertThat(check.countDown()).isFalse();
+        assertThat(check.requestCheck()).isTrue();
+        assertThat(check.countDown()).isTrue();
+        check.recordFailure(peers.get(check.selectPeer(peers)), "timeout");
+        assertThat(check.isPending()).isTrue();
+        check.selectPeer(peers);
+        assertThat(check.isPending()).isFalse();
+        assertThat(check.findProblem()).isPresent();
+    }
+
+    @Test
     void peerThatDoesNotReplyDoesNotHideFailureOfTheOther() {
         List<String> peers = List.of("first", "second");
         check.selectPeer(peers);

@@ -89,6 +89,10 @@ public final class SimulatedNode implements EventLog {
     public boolean acceptsConnections = true;
 
     public boolean rejectsHandshakes;
+    /** Until when a check of the reachability runs. A requested one lasts {@link #reachabilityCheckNanos}. */
+    private long reachabilityResultNanos;
+
+    public long reachabilityCheckNanos;
     public Network.DialFailure dialFailure = Network.DialFailure.UNKNOWN;
 
     final RateQueue egress;
@@ -223,6 +227,16 @@ public final class SimulatedNode implements EventLog {
         @Override
         public boolean acceptsConnections() {
             return acceptsConnections;
+        }
+
+        @Override
+        public void startReachabilityCheck() {
+            reachabilityResultNanos = queue.getNanos() + reachabilityCheckNanos;
+        }
+
+        @Override
+        public boolean isCheckingReachability() {
+            return queue.getNanos() < reachabilityResultNanos;
         }
 
         @Override

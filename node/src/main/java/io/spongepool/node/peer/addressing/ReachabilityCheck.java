@@ -19,6 +19,8 @@ public final class ReachabilityCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ReachabilityCheck.class);
     private static final int INTERVAL_SECONDS = 60;
     private static final int RETRY_SECONDS = 4;
+    /** Ends a requested check to which no peer replies. */
+    private static final int MAX_PENDING_SECONDS = 30;
     /** The number of peers whose failures are conclusive, however many others are connected. */
     private static final int CONCLUSIVE_FAILURE_COUNT = 3;
 
@@ -27,12 +29,29 @@ public final class ReachabilityCheck {
 
     private final Set<String> failedPeers = new HashSet<>();
     private int remainingSeconds;
+    private int pendingSeconds;
     private @Nullable Problem lastFailure;
     private volatile @Nullable Problem problem;
 
     /** Called once a second. Returns whether to send a dial request. */
     public synchronized boolean countDown() {
+        pendingSeconds = Math.max(0, pendingSeconds - 1);
         return --remainingSeconds <= 0;
+    }
+
+    /** Makes a dial request due. Returns false if a requested check is pending, or the last success is under 1 s old. */
+    public synchronized boolean requestCheck() {
+        if (pendingSeconds > 0 || remainingSeconds == INTERVAL_SECONDS) {
+            return false;
+        }
+        pendingSeconds = MAX_PENDING_SECONDS;
+        remainingSeconds = 0;
+        return true;
+    }
+
+    /** Returns whether a requested check has no result yet. */
+    public synchronized boolean isPending() {
+        return pendingSeconds > 0 && problem == null;
     }
 
     /** Returns the index of the next of {@code connectedPeers} to ask, of which there is at least one. */
@@ -60,6 +79,7 @@ public final class ReachabilityCheck {
         }
         problem = null;
         lastFailure = null;
+        pendingSeconds = 0;
         askedPeers.clear();
         failedPeers.clear();
         remainingSeconds = INTERVAL_SECONDS;
