@@ -5,7 +5,7 @@ was on a disk, and that disk was mounted 3 s after the restart.
 
 **Cause.** The node took a dangling link to a log or staging file for a missing file.
 
-**Fix.** `RestartChecks` refuses the start until the disk is back or is removed from `disk.directories`. If the directory is there with
+**Fix.** `LogLocator` refuses the start until the disk is back or is removed from `disk.directories`. If the directory is there with
 its `node.lock`, the file is really gone, and the node starts.
 
 **Test.** `ChangedPathTest.refusesStartWhileDiskOfOverflowFilesIsMissing`.

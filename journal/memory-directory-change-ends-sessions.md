@@ -15,7 +15,8 @@ that log has a session whose process is not known to have ended, or chunks of ot
 - Moving the files to the new directory was considered and not built. It needs a crash-safe move of every state file, and
   would not help with the socket.
 
-**Not covered.** The restart that upgrades from 0.2.0 has no record yet. If all three settings change at once, no record
+**Not covered.** The restart that upgrades from 0.2.0 has [no record yet](upgrade-with-changed-path-loses-data.md).
+If all three settings change at once, no record
 is found; the node then touches none of the previous files, and works again with the previous values.
 
 **Test.** `ChangedPathTest`.

@@ -11,4 +11,5 @@ Using a subdirectory automatically was rejected: after a rollback, the older rel
 
 **Test.** `MemoryDirectoryAccessTest`.
 
-**Cost.** A tmpfs that is mounted at `memory.directory` itself needs `mode=711`, or the setting must name a subdirectory.
+**Cost.** For a shared directory, the setting must name a subdirectory. A tmpfs for the node alone
+[still works](dedicated-tmpfs-blocks-start.md).

@@ -10,6 +10,9 @@ processes have not ended. `EarlyLeaseRenewer` renews those leases each second un
 disks are opened, which can take 20 s if one hangs. Its renewals have an empty range, so holders of every release compare no
 copies. Dead tasks' leases are not renewed, and the lease's duration is unchanged.
 
+The case passed in three of its first four runs. The failure was at a load of 56 on 32 cores, with a start of 26 s; its log was not
+kept. That build still queued repeated renewals behind the replay.
+
 **Test.** `SlowStartTest`, in which a pipe blocks the start for longer than a lease.
 
 **Cost.** A second pass over the log at each start. With 1.2 million files, the first renewal was sent about 2 s after the

@@ -29,7 +29,6 @@ import io.spongepool.node.memory.PoolLimitController;
 import io.spongepool.node.metadata.CorruptLogException;
 import io.spongepool.node.metadata.LogCopier;
 import io.spongepool.node.metadata.LogQuarantine;
-import io.spongepool.node.metadata.LogRestorer;
 import io.spongepool.node.metadata.LogSummary;
 import io.spongepool.node.metadata.MappedMetadataLog;
 import io.spongepool.node.os.FileModes;
@@ -96,7 +95,7 @@ final class Node {
         MemoryDirectoryAccess.restoreMode(memoryDirectory);
         DirectoryLock lock = registerResource(new DirectoryLock(memoryDirectory));
         lock.ensureLocked();
-        Optional<LogSummary> logSummary = prepareLog(config);
+        Optional<LogSummary> logSummary = new LogLocator(config).prepareLog();
         identity = new NodeIdentity(config);
         OomScore.preferThisProcess();
 
@@ -245,18 +244,6 @@ final class Node {
             resource.close();
         }
         LOG.info("Stopped");
-    }
-
-    /** Returns the summary of the log that the core will replay. A refused restart has changed no file. */
-    private static Optional<LogSummary> prepareLog(NodeConfig config) throws IOException {
-        Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
-        Optional<LogSummary> summary = LogSummary.read(memoryDirectory);
-        new RestartChecks(config, summary).checkRestart();
-        if (summary.isPresent()) {
-            return summary;
-        }
-        LogRestorer.restoreLog(memoryDirectory, config.get(Settings.DISK_DIRECTORIES));
-        return LogSummary.read(memoryDirectory);
     }
 
     /** A failed replay leaves partial state, so the process exits and its next start finds an empty log. */

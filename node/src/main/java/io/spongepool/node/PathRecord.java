@@ -7,6 +7,8 @@ import com.google.gson.JsonParseException;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
+import io.spongepool.node.metadata.LogSummary;
+import io.spongepool.node.os.BootId;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.storage.DiskQueries;
 import io.spongepool.node.storage.TextFiles;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 record PathRecord(
         int formatVersion,
+        String bootId,
         long ownerId,
         int epoch,
         String memoryDirectory,
@@ -39,9 +42,10 @@ record PathRecord(
     private static final String FILE_NAME = "paths";
     private static final Gson GSON = new Gson();
 
-    static PathRecord create(NodeConfig config, LogRecord.Started started) {
+    static PathRecord create(NodeConfig config, LogRecord.Started started) throws IOException {
         return new PathRecord(
                 FORMAT_VERSION,
+                BootId.readBootId(),
                 started.ownerId(),
                 started.epoch(),
                 config.get(Settings.MEMORY_DIRECTORY).toString(),
@@ -65,7 +69,12 @@ record PathRecord(
                 .toList();
     }
 
-    boolean isFromStart(LogRecord.Started started) {
+    List<Path> listDiskDirectories() {
+        return diskDirectories.stream().map(Path::of).toList();
+    }
+
+    boolean describesLog(LogSummary log) {
+        LogRecord.Started started = log.getSnapshotStarted();
         return ownerId == started.ownerId() && epoch == started.epoch();
     }
 

@@ -5,21 +5,19 @@ import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Setting;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.metadata.LogSummary;
-import io.spongepool.node.metadata.MappedMetadataLog;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.DiskQueries;
-import io.spongepool.node.storage.memory.MemoryDirectory;
-import io.spongepool.node.storage.memory.TmpfsSegmentSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Refuses a restart that would cut running tasks off from intact data, before the node deletes anything. */
+/** Refuses a change of paths that would cut running tasks off from intact data, before the node deletes anything. */
 final class RestartChecks {
     private final NodeConfig config;
     private final Path memoryDirectory;
@@ -34,43 +32,70 @@ final class RestartChecks {
         diskDirectories = config.get(Settings.DISK_DIRECTORIES);
     }
 
-    void checkRestart() throws IOException {
-        checkOverflowLinks();
-        List<PathRecord> records = PathRecord.readLocalCopy(config);
-        if (records.stream().noneMatch(this::isOfOwnLog)) {
-            records = PathRecord.readOtherCopies(config);
-        }
+    /** {@code records} are those that were found at the configured paths. */
+    void checkPaths(List<PathRecord> records) throws IOException {
         for (PathRecord record : records) {
-            if (isOfOwnLog(record)) {
-                checkSocket(record, log.orElseThrow());
-                checkDiskDirectories(record, log.orElseThrow());
-            } else {
-                checkMemoryDirectory(record);
+            if (log.isPresent() && record.describesLog(log.get())) {
+                checkSocket(record, log.get());
+                checkDiskDirectories(record, log.get());
+                continue;
+            }
+            Path previous = Path.of(record.memoryDirectory());
+            Optional<LogSummary> previousLog = readUnusedLog(previous).filter(record::describesLog);
+            if (previousLog.isPresent()) {
+                checkMemoryDirectory(previous, previousLog.get());
+                record.deleteMemoryFile();
+            }
+        }
+        if (records.isEmpty() && log.isEmpty()) {
+            checkUnrecordedMemoryDirectory();
+        }
+    }
+
+    /**
+     * Release 0.2.0 has recorded no paths, but has written its process id to the lock file of each directory. So its
+     * memory directory can be recognized if it is the default, or the parent or a sibling of the configured one.
+     */
+    private void checkUnrecordedMemoryDirectory() throws IOException {
+        List<String> processIds =
+                DiskQueries.queryPaths(
+                                diskDirectories, directory -> List.of(DirectoryLock.readLastProcessId(directory)))
+                        .stream()
+                        .filter(processId -> !processId.isEmpty())
+                        .toList();
+        if (processIds.isEmpty()) {
+            return;
+        }
+        Path parent = memoryDirectory.resolveSibling("");
+        List<Path> candidates = new ArrayList<>(List.of(Path.of(Settings.MEMORY_DIRECTORY.defaultText()), parent));
+        candidates.addAll(DiskQueries.queryPaths(List.of(parent), directory -> {
+            try (Stream<Path> entries = Files.list(directory)) {
+                return entries.toList();
+            }
+        }));
+        for (Path candidate : candidates) {
+            if (processIds.contains(DirectoryLock.readLastProcessId(candidate))) {
+                Optional<LogSummary> previousLog = readUnusedLog(candidate);
+                if (previousLog.isPresent()) {
+                    checkMemoryDirectory(candidate, previousLog.get());
+                }
             }
         }
     }
 
-    private boolean isOfOwnLog(PathRecord record) {
-        return log.isPresent() && record.isFromStart(log.get().getStarted());
+    /** A locked directory is this node's, or that of a running node, whose disks and socket have their own locks. */
+    private static Optional<LogSummary> readUnusedLog(Path directory) throws IOException {
+        return DirectoryLock.hasLockFile(directory)
+                        && FileModes.isOwnDirectory(directory.toRealPath())
+                        && !DirectoryLock.isLocked(directory)
+                ? LogSummary.read(directory)
+                : Optional.empty();
     }
 
-    private void checkMemoryDirectory(PathRecord record) throws IOException {
-        Path previous = Path.of(record.memoryDirectory());
-        // A locked directory is this one, or that of a running node, whose disks and socket have their own locks.
-        if (!DirectoryLock.hasLockFile(previous)
-                || !FileModes.isOwnDirectory(previous.toRealPath())
-                || DirectoryLock.isLocked(previous)) {
-            return;
+    private static void checkMemoryDirectory(Path previous, LogSummary previousLog) throws ConfigException {
+        if (!previousLog.isIdle()) {
+            throw createRefusal(Settings.MEMORY_DIRECTORY, "was " + previous, previousLog, "");
         }
-        Optional<LogSummary> previousLog =
-                LogSummary.read(previous).filter(summary -> record.isFromStart(summary.getStarted()));
-        if (previousLog.isEmpty()) {
-            return;
-        }
-        if (!previousLog.get().isIdle()) {
-            throw createRefusal(Settings.MEMORY_DIRECTORY, "was " + previous, previousLog.get(), "");
-        }
-        record.deleteMemoryFile();
     }
 
     private void checkSocket(PathRecord record, LogSummary summary) throws IOException {
@@ -84,8 +109,7 @@ final class RestartChecks {
 
     /** A directory may be removed at any time if it is missing, read-only or hung, or if it has only a new name. */
     private void checkDiskDirectories(PathRecord record, LogSummary summary) throws ConfigException {
-        List<Path> removed = record.diskDirectories().stream()
-                .map(Path::of)
+        List<Path> removed = record.listDiskDirectories().stream()
                 .filter(directory -> !diskDirectories.contains(directory))
                 .toList();
         if (removed.isEmpty() || summary.isIdle()) {
@@ -104,31 +128,6 @@ final class RestartChecks {
                     "included " + working.get(0),
                     summary,
                     ". If its disk has failed, unmount it or rename the directory");
-        }
-    }
-
-    /** While the tmpfs is full, a file is a link to a disk. A dangling link proves a loss only if that disk is there. */
-    private void checkOverflowLinks() throws IOException {
-        List<Path> neededFiles = log.isEmpty()
-                ? MappedMetadataLog.listPaths(memoryDirectory)
-                : log.get().getSessionCount() > 0 ? TmpfsSegmentSource.listPaths(memoryDirectory) : List.of();
-        List<Path> targets = new ArrayList<>();
-        for (Path file : neededFiles) {
-            MemoryDirectory.findOverflowTarget(file)
-                    .filter(target -> diskDirectories.contains(target.resolveSibling("")))
-                    .ifPresent(targets::add);
-        }
-        targets.removeAll(DiskQueries.queryPaths(
-                targets,
-                target -> Files.exists(target)
-                                || (Files.notExists(target) && DirectoryLock.hasLockFile(target.resolveSibling("")))
-                        ? List.of(target)
-                        : List.of()));
-        if (!targets.isEmpty()) {
-            throw new ConfigException(Settings.DISK_DIRECTORIES + ": " + targets.get(0) + " has a part of "
-                    + memoryDirectory
-                    + ", but its directory is not available. Mount the disk. If it has failed, remove "
-                    + "the directory from the setting, which loses the data of this node's running tasks");
         }
     }
 

@@ -39,7 +39,7 @@ final class PipeListener implements AutoCloseable {
     /** A user's pipes have 64 MiB in all by default, after which new ones get 8 KiB. */
     private static final int MAX_LARGE_PIPE_CONNECTIONS = 64;
 
-    /** A scan deletes a user's further unlocked entries at once, because each slows every later connection. */
+    /** A scan deletes a user's further entries at once, because each slows every later connection. */
     private static final int MAX_PENDING_ENTRIES_PER_USER = 256;
 
     private static final int LARGE_PIPE_BYTES = 256 << 10;
@@ -130,9 +130,15 @@ final class PipeListener implements AutoCloseable {
             return;
         }
         try {
+            int userId = FileModes.getOwnerId(entry);
+            if (userId != ProcessUsers.OWN_USER_ID
+                    && pendingCountsByUser.getOrDefault(userId, 0) > MAX_PENDING_ENTRIES_PER_USER) {
+                // A test of the lock would take several times as long.
+                deleteEntry(entry);
+                return;
+            }
             BasicFileAttributes attributes =
                     Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-            int userId = FileModes.getOwnerId(entry);
             FileLockOwner owner =
                     attributes.isRegularFile() && name.endsWith(PipeLayout.CLAIM_SUFFIX) && Files.isReadable(entry)
                             ? findClaimOwner(entry)

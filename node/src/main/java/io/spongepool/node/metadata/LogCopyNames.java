@@ -1,5 +1,6 @@
 package io.spongepool.node.metadata;
 
+import io.spongepool.node.os.BootId;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.storage.Directories;
 import java.io.IOException;
@@ -20,14 +21,13 @@ import java.util.regex.Pattern;
 final class LogCopyNames {
     private static final String PREFIX = "metadata-copy-";
     private static final Pattern ANY_NAME = Pattern.compile(PREFIX + "[0-9a-f]{32}-[0-9]+");
-    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
     record Copy(Path path, long creationMicros) {}
 
     private final String ownPrefix;
 
     LogCopyNames(Path memoryDirectory) throws IOException {
-        byte[] key = (Files.readString(BOOT_ID_FILE) + memoryDirectory).getBytes(StandardCharsets.UTF_8);
+        byte[] key = (BootId.readBootId() + memoryDirectory).getBytes(StandardCharsets.UTF_8);
         ownPrefix = PREFIX + UUID.nameUUIDFromBytes(key).toString().replace("-", "") + "-";
     }
 

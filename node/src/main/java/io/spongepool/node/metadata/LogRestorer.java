@@ -32,12 +32,15 @@ public final class LogRestorer {
 
     private LogRestorer() {}
 
-    /** Does nothing if the log is intact, or if the newest readable copy has neither sessions nor held chunks. */
-    public static void restoreLog(Path memoryDirectory, List<Path> diskDirectories) throws IOException {
+    /**
+     * Does nothing if the log is intact, or if the newest readable copy has neither sessions nor held chunks. Returns
+     * false if it has found neither a log nor a copy.
+     */
+    public static boolean restoreLog(Path memoryDirectory, List<Path> diskDirectories) throws IOException {
         Optional<LogFile> current = LogSummary.openCurrentFile(memoryDirectory);
         if (current.isPresent()) {
             current.get().close();
-            return;
+            return true;
         }
         List<Path> copies =
                 DiskQueries.queryPaths(diskDirectories, new LogCopyNames(memoryDirectory)::listValidCopies).stream()
@@ -52,12 +55,13 @@ public final class LogRestorer {
             try {
                 if (loadCopy(directory, copy, candidate)) {
                     installLog(directory, copy, candidate);
-                    return;
+                    return true;
                 }
             } finally {
                 directory.deleteFile(candidate);
             }
         }
+        return false;
     }
 
     /** Returns whether {@code copy} is intact. */

@@ -24,6 +24,7 @@ public final class LogSummary {
     private record Session(SessionDescriptor descriptor, Set<String> holderAddresses) {}
 
     private final Map<Long, Session> sessionsByNumber = new HashMap<>();
+    private LogRecord.@Nullable Started snapshotStarted;
     private LogRecord.@Nullable Started started;
     private long heldChunkCount;
 
@@ -84,6 +85,11 @@ public final class LogSummary {
         return requireNonNull(started);
     }
 
+    /** Returns the start that has written this log. It differs from {@link #getStarted} after a restore. */
+    public LogRecord.Started getSnapshotStarted() {
+        return requireNonNull(snapshotStarted);
+    }
+
     /** Returns the number of sessions whose processes are not known to have ended. */
     public int getSessionCount() {
         return sessionsByNumber.size();
@@ -119,6 +125,7 @@ public final class LogSummary {
         } else if (record instanceof LogRecord.SessionClosed closed) {
             sessionsByNumber.remove(closed.sessionNumber());
         } else if (record instanceof LogRecord.Started latest) {
+            snapshotStarted = started == null ? latest : snapshotStarted;
             started = latest;
         }
     }

@@ -1,5 +1,6 @@
 package io.spongepool.node.storage;
 
+import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.NativeFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +29,14 @@ public final class DirectoryLock implements AutoCloseable {
     /** Returns whether any node has used {@code directory}. */
     public static boolean hasLockFile(Path directory) {
         return Files.exists(directory.resolve(FILE_NAME));
+    }
+
+    /** Returns the process id of the last node of this user that has locked {@code directory}, or an empty string. */
+    public static String readLastProcessId(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        return FileModes.isOwnFile(file)
+                ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
+                : "";
     }
 
     /** Returns whether a running node has locked {@code directory}. Throws unless its lock file is writable. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,11 @@ public final class DiskQueries {
                         .completeOnTimeout(List.of(), TIMEOUT_SECONDS, TimeUnit.SECONDS))
                 .toList();
         return results.stream().flatMap(result -> result.join().stream()).toList();
+    }
+
+    /** Returns those {@code paths} that pass {@code test} within the timeout. */
+    public static List<Path> filterPaths(Collection<Path> paths, Predicate<Path> test) {
+        return queryPaths(paths, path -> test.test(path) ? List.of(path) : List.of());
     }
 
     private static <T> List<T> runQuery(Path path, Query<T> query) {

@@ -161,6 +161,40 @@ class ChangedPathTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata-", "segment-"})
+    void findsOverflowFilesInRenamedDirectory(String namePrefix) throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = session.createFile();
+            try (SpillOutputStream output = file.openOutputStream()) {
+                writeRange(output, 1, 0, 10_000);
+                output.sync();
+                node.kill();
+                moveToOverflowFiles(namePrefix);
+                Files.move(node.getDiskDirectory(), Path.of(node.getDiskDirectory() + "2"));
+                changePaths("disk.directories");
+                node.start();
+            }
+            verifyFile(file, 1, 10_000);
+        }
+    }
+
+    @Test
+    void refusesOtherMemoryDirectoryAtUpgrade() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            node.kill();
+            Files.delete(node.getMemoryDirectory().resolve("paths"));
+            Files.deleteIfExists(node.getDiskDirectory().resolve("paths"));
+            Files.delete(Path.of(node.getSocket() + ".paths"));
+            changePaths("memory.directory");
+            assertThatIOException().isThrownBy(node::start).withMessageContaining("memory.directory was");
+            Files.writeString(node.getConfigFile(), initialConfig);
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
     private void moveToOverflowFiles(String namePrefix) throws IOException {
         String[] names = node.getMemoryDirectory().toFile().list((parent, name) -> name.startsWith(namePrefix));
         assertThat(names).isNotEmpty();

@@ -63,6 +63,24 @@ class LogCopyTest {
     }
 
     @Test
+    void refusesRemovalOfDirectoryThatHasTheCopy() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            killWithCurrentCopy();
+            Commands.runCommand("rm", "-r", node.getMemoryDirectory());
+            String config = Files.readString(node.getConfigFile());
+            Files.writeString(node.getConfigFile(), config.replace("node-0/disk", "node-0/other"));
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThatIOException().isThrownBy(node::start).withMessageContaining("disk.directories included");
+            }
+            Files.writeString(node.getConfigFile(), config);
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    @Test
     void keepsStagedBytesAfterCorruption() throws IOException {
         try (SpillSession session = Tasks.openSession(node)) {
             SpillFile file = session.createFile();

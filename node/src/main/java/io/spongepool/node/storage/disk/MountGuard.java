@@ -38,7 +38,7 @@ public final class MountGuard {
     }
 
     /** Returns the mount of {@code directory}, which need not exist. Throws if a deeper one is expected. */
-    Mount checkMounted(Path directory) throws IOException {
+    public Mount checkMounted(Path directory) throws IOException {
         Path realPath = SymbolicLinks.resolveLinks(directory);
         // Unlike a lookup of a mount point itself, one that enters it starts an automount.
         boolean unused = Files.exists(realPath.resolve("."));

@@ -210,8 +210,13 @@ public final class MemoryDirectory {
 
     /** Replaces {@code file} atomically. */
     void linkToDisk(Path file, BackingFile backing) throws IOException {
+        replaceLink(file, backing.path());
+    }
+
+    /** Atomically makes {@code file} a link to the overflow file {@code target}. */
+    public void replaceLink(Path file, Path target) throws IOException {
         Path temporaryFile = prepareTemporaryPath(file);
-        ShortLinks.createLink(temporaryFile, backing.path());
+        ShortLinks.createLink(temporaryFile, target);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 

@@ -8,12 +8,16 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Ensures that only the node's user can change the memory directory, and that the node takes no shared directory. */
 public final class MemoryDirectoryAccess {
     private static final int STICKY = 01000;
     private static final int GROUP_OTHER_WRITE = 022;
     private static final int GROUP_OTHER_READ = 044;
+    private static final List<String> SYSTEM_DIRECTORIES =
+            List.of("/dev/shm", "/run", "/run/shm", "/run/lock", "/tmp", "/var/tmp");
 
     private MemoryDirectoryAccess() {}
 
@@ -23,11 +27,15 @@ public final class MemoryDirectoryAccess {
             ensureDirectory(directory);
             int mode = FileModes.getMode(directory);
             if ((mode & GROUP_OTHER_WRITE) != 0) {
-                if ((mode & STICKY) != 0 || !DirectoryLock.hasLockFile(directory) || hasEntryOfOtherUser(directory)) {
+                if (!isReservedForNode(directory, mode) || hasEntryOfOtherUser(directory)) {
                     throw new IOException("other users may write " + directory + " (mode " + Integer.toOctalString(mode)
                             + "); name a directory for the node alone, such as " + directory.resolve("spongepool"));
                 }
                 Files.setAttribute(directory, "unix:mode", FileModes.TRAVERSABLE_DIRECTORY);
+                if (hasEntryOfOtherUser(directory)) {
+                    Files.setAttribute(directory, "unix:mode", mode);
+                    throw new IOException("another user has just created a file in " + directory);
+                }
             }
         } catch (IOException e) {
             throw new IOException("memory.directory: " + e.getMessage(), e);
@@ -54,6 +62,22 @@ public final class MemoryDirectoryAccess {
         checkOwner(directory);
         FileModes.setMode(
                 directory, FileModes.TRAVERSABLE_DIRECTORY | (FileModes.getMode(directory) & GROUP_OTHER_READ));
+    }
+
+    /** A new tmpfs has mode 1777, also if it was mounted for the node alone. */
+    private static boolean isReservedForNode(Path directory, int mode) throws IOException {
+        Object fileKey = Directories.readFileKey(directory);
+        if (SYSTEM_DIRECTORIES.stream().anyMatch(name -> Directories.hasFileKey(Path.of(name), fileKey))) {
+            return false;
+        }
+        boolean mountPoint = !Files.getAttribute(directory, "unix:dev")
+                .equals(Files.getAttribute(directory.resolve(".."), "unix:dev"));
+        if (DirectoryLock.hasLockFile(directory)) {
+            return mountPoint || (mode & STICKY) == 0;
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            return mountPoint && entries.findAny().isEmpty();
+        }
     }
 
     private static boolean hasEntryOfOtherUser(Path directory) throws IOException {

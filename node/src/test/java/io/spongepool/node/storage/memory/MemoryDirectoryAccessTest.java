@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.ProcessUsers;
+import io.spongepool.node.os.TestMount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -36,6 +37,17 @@ class MemoryDirectoryAccessTest {
         Files.setAttribute(parent, "unix:mode", 0777);
         MemoryDirectoryAccess.claimDirectory(parent);
         assertThat(FileModes.getMode(parent)).isEqualTo(0711);
+    }
+
+    @Test
+    void takesTmpfsOfItsOwnUnlessAnotherProgramUsesIt() throws IOException {
+        try (TestMount mount = TestMount.mountTmpfs(parent, 1 << 20)) {
+            Path foreignFile = Files.createFile(parent.resolve("sem.other"));
+            assertRefused(mount.getPath(), "other users may write");
+            Files.delete(foreignFile);
+            MemoryDirectoryAccess.claimDirectory(mount.getPath());
+            assertThat(FileModes.getMode(parent)).isEqualTo(0711);
+        }
     }
 
     @Test

@@ -1,0 +1,126 @@
+package io.spongepool.node;
+
+import io.spongepool.node.config.ConfigException;
+import io.spongepool.node.config.NodeConfig;
+import io.spongepool.node.config.Settings;
+import io.spongepool.node.metadata.LogRestorer;
+import io.spongepool.node.metadata.LogSummary;
+import io.spongepool.node.metadata.MappedMetadataLog;
+import io.spongepool.node.os.BootId;
+import io.spongepool.node.storage.DirectoryLock;
+import io.spongepool.node.storage.DiskQueries;
+import io.spongepool.node.storage.disk.MountGuard;
+import io.spongepool.node.storage.memory.MemoryDirectory;
+import io.spongepool.node.storage.memory.TmpfsSegmentSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Finds the previous process's log and staging, and refuses the start while they may be on a missing disk. */
+final class LogLocator {
+    private final NodeConfig config;
+    private final Path memoryDirectory;
+    private final List<Path> diskDirectories;
+
+    /** This process must have locked the memory directory. */
+    LogLocator(NodeConfig config) {
+        this.config = config;
+        memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
+        diskDirectories = config.get(Settings.DISK_DIRECTORIES);
+    }
+
+    /** Returns the summary of the log that the core will replay. A refusal has discarded no usable data. */
+    Optional<LogSummary> prepareLog() throws IOException {
+        List<Path> missingLogFiles = resolveLinks(MappedMetadataLog.listPaths(memoryDirectory));
+        List<Path> missingSegments = resolveLinks(TmpfsSegmentSource.listPaths(memoryDirectory));
+        Optional<LogSummary> log = LogSummary.read(memoryDirectory);
+        if (log.isEmpty() || log.get().getSessionCount() > 0) {
+            refuseIfAnyMissing(log.isEmpty() ? missingLogFiles : missingSegments, "has a part of " + memoryDirectory);
+        }
+        List<PathRecord> records = PathRecord.readLocalCopy(config);
+        if (log.isEmpty() || records.isEmpty() || !records.get(0).describesLog(log.get())) {
+            records = Stream.concat(records.stream(), PathRecord.readOtherCopies(config).stream())
+                    .distinct()
+                    .toList();
+        }
+        if (log.isEmpty()) {
+            restoreLog(records);
+            log = LogSummary.read(memoryDirectory);
+        }
+        new RestartChecks(config, log).checkPaths(records);
+        return log;
+    }
+
+    /**
+     * While the tmpfs is full, {@code files} can be links to a disk. Follows those whose directory has a new name, and
+     * returns the configured directories that should have a target but are not available.
+     */
+    private List<Path> resolveLinks(List<Path> files) throws IOException {
+        Map<Path, Path> targetsByFile = new LinkedHashMap<>();
+        for (Path file : files) {
+            MemoryDirectory.findOverflowTarget(file).ifPresent(target -> targetsByFile.put(file, target));
+        }
+        List<Path> missingDirectories = new ArrayList<>();
+        for (Map.Entry<Path, Path> entry : targetsByFile.entrySet()) {
+            Path target = entry.getValue();
+            Path directory = target.resolveSibling("");
+            if (!diskDirectories.contains(directory)) {
+                List<Path> candidates = diskDirectories.stream()
+                        .map(other -> other.resolve(target.getFileName()))
+                        .toList();
+                for (Path moved : DiskQueries.filterPaths(candidates, Files::exists)) {
+                    new MemoryDirectory(memoryDirectory, List::of).replaceLink(entry.getKey(), moved);
+                }
+            } else if (!missingDirectories.contains(directory)
+                    && DiskQueries.filterPaths(List.of(target), LogLocator::isPresentOrDeleted)
+                            .isEmpty()) {
+                missingDirectories.add(directory);
+            }
+        }
+        return missingDirectories;
+    }
+
+    private static boolean isPresentOrDeleted(Path file) {
+        return Files.exists(file) || (Files.notExists(file) && DirectoryLock.hasLockFile(file.resolveSibling("")));
+    }
+
+    /** The copy can be in any directory of the previous process, whether or not that is still configured. */
+    private void restoreLog(List<PathRecord> records) throws IOException {
+        String bootId = BootId.readBootId();
+        List<Path> previousDirectories = records.stream()
+                .filter(record ->
+                        bootId.equals(record.bootId()) && memoryDirectory.equals(Path.of(record.memoryDirectory())))
+                .flatMap(record -> record.listDiskDirectories().stream())
+                .distinct()
+                .toList();
+        Set<Path> directories = new LinkedHashSet<>(diskDirectories);
+        directories.addAll(previousDirectories);
+        if (LogRestorer.restoreLog(memoryDirectory, List.copyOf(directories))) {
+            return;
+        }
+        MountGuard guard = new MountGuard(Map.of(), "");
+        List<Path> unmounted = new ArrayList<>(previousDirectories);
+        unmounted.retainAll(diskDirectories);
+        unmounted.removeAll(DiskQueries.queryPaths(unmounted, directory -> {
+            guard.checkMounted(directory);
+            return List.of(directory);
+        }));
+        refuseIfAnyMissing(unmounted, "may have the only copy of the metadata log");
+    }
+
+    private static void refuseIfAnyMissing(List<Path> directories, String content) throws ConfigException {
+        if (!directories.isEmpty()) {
+            throw new ConfigException(Settings.DISK_DIRECTORIES + ": " + directories.get(0) + " " + content
+                    + ", but is not available. Mount the disk. If it has failed, remove the directory from the setting, "
+                    + "which loses the data of this node's running tasks");
+        }
+    }
+}
