@@ -11,7 +11,8 @@
   all its leases. A periodic probe would cost each holder's disk a seek for each owner.
 - **Failed attempt.** The first version kept the failure of a holder whose copies were all damaged, and so could not be probed.
   A holder that rebooted during a probe was never used again. Simulator seed 2872 showed it, and
-  `holderThatRebootsDuringProbeIsUsedAgain` tests it.
+  `holderThatRebootsDuringProbeIsUsedAgain` tests it. The fix for that at first kept the failure of an unreachable holder
+  without copies, and seed 1457 showed a wrong refusal after its return.
 - **Limit.** An idle owner notices the fault only when a test spill breaks the connection. An owner of release 0.2.0 sends no
   probe.
 - **Tests.** The three tests of stalled payloads and `holderWithSlowDiskIsNotUnreachable` in `HiddenFaultTest`, and the case.

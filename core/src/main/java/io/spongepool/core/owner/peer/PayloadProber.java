@@ -53,7 +53,10 @@ public final class PayloadProber {
 
     private void sendProbeIfDue(RemoteHolder holder) {
         PayloadHealth health = holder.getHealth().getPayloadHealth();
-        if (health.isProbeDue(context.getNanos()) && !holder.isUnreachable()) {
+        if (holder.getLease().getCopies().isEmpty()) {
+            // Nobody polls such a holder, so its first reply must suffice to make it usable.
+            health.clearFailure();
+        } else if (health.isProbeDue(context.getNanos()) && !holder.isUnreachable()) {
             holder.getLease().getCopies().entrySet().stream()
                     .limit(MAX_CANDIDATE_COUNT)
                     .filter(copy -> !copy.getValue().isDamaged())
