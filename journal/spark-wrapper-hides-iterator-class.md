@@ -9,7 +9,7 @@
 - **Options rejected by reading.** Passing the job's iterator on unchecked lets a checkpoint keep a short file, because the
   first attempt's file wins. A proxy keeps interfaces but not casts to a class. Sending such tasks to local disk would exclude
   most jobs that end in `mapPartitions`, and comes too late for a sort that has already spilled.
-- **Limit.** The JDK's classes cannot call the agent. A `ListIterator`, `PrimitiveIterator` or `Scanner` is checked when Spark
+- **Limit.** The JDK's classes cannot call the agent. Their `ListIterator` or `Scanner` is checked when Spark
   reads it, but not for each row when a Java action reads it; that task still fails at its commit or its end.
 - **Tests.** The `own-iterator` jobs of `AbstractSparkTest.publishesNoOutputOfAttemptsThatIgnoreLostData`, and the case
   `spark-wrapper-hides-iterator-class`.

@@ -3,12 +3,14 @@ package io.spongepool.spark;
 import io.spongepool.adapter.FailureRecord;
 import java.util.List;
 import java.util.ListIterator;
-import java.util.PrimitiveIterator;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import scala.Function1;
 import scala.collection.BufferedIterator;
 import scala.collection.Iterator;
 import scala.collection.JavaConverters;
+import scala.runtime.AbstractFunction1;
 
 /**
  * Makes an iterator return neither a row nor the end of the rows once its attempt has lost data, even if job code
@@ -48,31 +50,53 @@ public final class IteratorChecks {
         }
     }
 
+    /** Called at the entry of an instrumented {@code forEachRemaining}, which may bypass {@code next}. */
+    public static <T> @Nullable Consumer<T> checkAction(Object iterator, @Nullable Consumer<T> action) {
+        return action == null
+                ? null
+                : row -> {
+                    checkIterator(iterator);
+                    action.accept(row);
+                };
+    }
+
+    /** The same for Scala's {@code foreach}. */
+    public static <T, R> Function1<T, R> checkAction(Object iterator, Function1<T, R> action) {
+        return new AbstractFunction1<T, R>() {
+            @Override
+            public R apply(T row) {
+                checkIterator(iterator);
+                return action.apply(row);
+            }
+        };
+    }
+
     /** For a consumer in Spark itself, which uses only the methods of {@link Iterator}. */
     static <T> Iterator<T> wrapIterator(Iterator<T> rows, FailureRecord failureRecord) {
         return ITERATOR_FACTORY.wrapIterator(rows, failureRecord);
     }
 
     /** For a consumer in a job or a plugin, which may cast {@code rows} to the class that its own code has returned. */
+    @SuppressWarnings("deprecation") // Scala 2.12 lacks the successor of JavaConverters.
     static <T> Iterator<T> checkPreservingClass(Iterator<T> rows, FailureRecord failureRecord) {
         failureRecord.checkOutput();
-        Object original = unwrapJavaIterator(rows);
-        if (original == null) {
-            return rows;
+        if (!rows.getClass().getName().endsWith("$JIteratorWrapper")) {
+            return !isPlainLibraryIterator(rows) && tryRegister(rows, failureRecord)
+                    ? rows
+                    : wrapIterator(rows, failureRecord);
         }
-        boolean isCheckedInPlace = !isPlainLibraryIterator(original)
-                && (tryRegister(original, failureRecord) || tryRegister(rows, failureRecord));
-        return isCheckedInPlace ? rows : wrapIterator(rows, failureRecord);
+        // Spark's Java API wraps a job's iterator, and unwraps it again for the job's next function.
+        java.util.Iterator<T> original = JavaConverters.asJavaIterator(rows);
+        boolean keepsIterator = original == null
+                || (!isPlainLibraryIterator(original)
+                        && (tryRegister(original, failureRecord) || tryRegister(rows, failureRecord)));
+        return keepsIterator
+                ? rows
+                : JavaConverters.asScalaIterator(CheckedJavaIterator.wrapIterator(original, failureRecord));
     }
 
     static void removeRegistrations(FailureRecord failureRecord) {
         REGISTRATIONS.removeIf(registration -> registration.failureRecord == failureRecord);
-    }
-
-    /** Spark's Java API wraps a job's iterator, and unwraps it again for the job's next function. */
-    @SuppressWarnings("deprecation") // Scala 2.12 lacks the successor of JavaConverters.
-    private static @Nullable Object unwrapJavaIterator(Iterator<?> rows) {
-        return rows.getClass().getName().endsWith("$JIteratorWrapper") ? JavaConverters.asJavaIterator(rows) : rows;
     }
 
     /** Such classes are not instrumented, because the whole JVM uses them. */
@@ -81,8 +105,7 @@ public final class IteratorChecks {
         return (className.startsWith("java.") || className.startsWith("scala."))
                 && !(iterator instanceof AutoCloseable
                         || iterator instanceof BufferedIterator
-                        || iterator instanceof ListIterator
-                        || iterator instanceof PrimitiveIterator);
+                        || iterator instanceof ListIterator);
     }
 
     private static boolean tryRegister(Object iterator, FailureRecord failureRecord) {

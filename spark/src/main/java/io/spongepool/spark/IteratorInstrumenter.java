@@ -24,6 +24,10 @@ final class IteratorInstrumenter extends ClassValue<Boolean> implements ClassFil
     private static final List<String> UNCHECKED_METHODS =
             Arrays.asList("<init>", "equals", "finalize", "hashCode", "toString");
 
+    /** These pass rows to their argument before they return. */
+    private static final List<String> TRAVERSING_METHODS =
+            Arrays.asList("forEachRemaining(Ljava/util/function/Consumer;)V", "foreach(Lscala/Function1;)V");
+
     private final Instrumentation instrumentation;
 
     /** The value is whether the transformer has produced a class file, because the JVM discards its exceptions. */
@@ -104,22 +108,38 @@ final class IteratorInstrumenter extends ClassValue<Boolean> implements ClassFil
             }
             return new MethodVisitor(Opcodes.ASM9, method) {
                 @Override
+                public void visitCode() {
+                    super.visitCode();
+                    if (TRAVERSING_METHODS.contains(name + descriptor)) {
+                        Type actionType = Type.getArgumentTypes(descriptor)[0];
+                        super.visitVarInsn(Opcodes.ALOAD, 0);
+                        super.visitVarInsn(Opcodes.ALOAD, 1);
+                        emitHookCall("checkAction", "(Ljava/lang/Object;" + actionType + ")" + actionType);
+                        super.visitVarInsn(Opcodes.ASTORE, 1);
+                    }
+                }
+
+                @Override
                 public void visitInsn(int opcode) {
                     if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
                         super.visitVarInsn(Opcodes.ALOAD, 0);
-                        super.visitMethodInsn(
-                                Opcodes.INVOKESTATIC,
-                                Type.getInternalName(IteratorChecks.class),
-                                "checkIterator",
-                                "(Ljava/lang/Object;)V",
-                                false);
+                        emitHookCall("checkIterator", "(Ljava/lang/Object;)V");
                     }
                     super.visitInsn(opcode);
                 }
 
+                private void emitHookCall(String hookName, String hookDescriptor) {
+                    super.visitMethodInsn(
+                            Opcodes.INVOKESTATIC,
+                            Type.getInternalName(IteratorChecks.class),
+                            hookName,
+                            hookDescriptor,
+                            false);
+                }
+
                 @Override
                 public void visitMaxs(int maxStack, int maxLocals) {
-                    super.visitMaxs(maxStack + 1, maxLocals);
+                    super.visitMaxs(maxStack + 2, maxLocals);
                 }
             };
         }

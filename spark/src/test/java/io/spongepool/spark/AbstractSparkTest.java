@@ -200,6 +200,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
             // Unlike the loss of lenders, this also loses the spills that are still staged.
             getOwner().kill();
             FileUtils.deleteDirectory(getOwner().getMemoryDirectory().toFile());
+            FileUtils.cleanDirectory(getOwner().getDiskDirectory().toFile());
             getOwner().start();
             job.releaseBarrier();
 

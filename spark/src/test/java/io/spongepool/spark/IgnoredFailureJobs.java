@@ -2,6 +2,7 @@ package io.spongepool.spark;
 
 import io.spongepool.agent.JobBarrier;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Paths;
 import java.nio.file.StandardOpenOption;
@@ -19,7 +20,9 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.MapFunction;
@@ -41,7 +44,7 @@ import scala.collection.AbstractIterator;
 
 /** One job for each way in which a task publishes output. Each counts spilled rows and ignores any failure. */
 final class IgnoredFailureJobs {
-    static final int JOB_COUNT = 12;
+    static final int JOB_COUNT = 14;
     static final long ROW_COUNT = 30_000;
 
     /** Counts down in the executor. */
@@ -70,6 +73,11 @@ final class IgnoredFailureJobs {
         public Long next() {
             isConsumed = true;
             return countRows(rows, barrierDirectory);
+        }
+
+        @Override
+        public void forEachRemaining(Consumer<? super Long> action) {
+            action.accept(countRows(rows, barrierDirectory));
         }
     }
 
@@ -135,6 +143,8 @@ final class IgnoredFailureJobs {
         jobs.put("own-iterator-sink", this::countThroughOwnIteratorIntoSink);
         jobs.put("own-iterator-checkpoint", () -> countIntoCheckpoint(createOwnIteratorRdd()));
         jobs.put("own-iterator-shuffle-plugin", this::countThroughOwnIteratorIntoShufflePlugin);
+        jobs.put("overridden-traversal", () -> traverseIntoSink(createOwnIteratorRdd(), "traversal-sink"));
+        jobs.put("primitive-iterator", () -> traverseIntoSink(createPrimitiveIteratorRdd(), "primitive-sink"));
         jobs.put("default-state", () -> countIntoState("HDFSBackedStateStoreProvider", "1.delta"));
         jobs.put("rocksdb-state", () -> countIntoState("RocksDBStateStoreProvider", "1.zip"));
         ExecutorService threads = Executors.newCachedThreadPool();
@@ -202,6 +212,26 @@ final class IgnoredFailureJobs {
             }
         });
         return readCounts(path);
+    }
+
+    private List<Long> traverseIntoSink(JavaRDD<Long> countRdd, String sinkName) throws IOException {
+        String path = Files.createFile(Paths.get(directory, sinkName)).toString();
+        countRdd.foreachPartition(counts -> counts.forEachRemaining(count -> {
+            try {
+                appendCount(path, count);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+        return readCounts(path);
+    }
+
+    private JavaRDD<Long> createPrimitiveIteratorRdd() {
+        String barrierDirectory = directory;
+        return sortRows()
+                .mapPartitions(rows -> LongStream.of(0)
+                        .map(unused -> countRows(rows, barrierDirectory))
+                        .iterator());
     }
 
     private JavaRDD<Long> createOwnIteratorRdd() {
