@@ -33,6 +33,7 @@ public final class SimulatedLog implements MetadataLog {
     private final Map<FileKey, FileState> files = new LinkedHashMap<>();
     private final Set<CopyKey> committedCopies = new HashSet<>();
     private final Set<CopyKey> deletedCopies = new HashSet<>();
+    private final Set<Location> renamedLocations = new HashSet<>();
     private int compactionThreshold;
     private int maxSnapshotRecordCount;
 
@@ -135,13 +136,14 @@ public final class SimulatedLog implements MetadataLog {
                     "P1: a remote chunk of {0} has no parity",
                     key);
         }
-        if (renamed || compacting) {
-            return;
+        if (renamed) {
+            renamedLocations.add(chunks.get(0).location());
         }
         for (int index : stripe ? indexes.subList(0, 1) : indexes) {
             Set<String> machines = new HashSet<>();
             for (int member : file.stripes().getOrDefault(index, List.of())) {
-                if (file.locations().get(member) instanceof Location.Remote remote) {
+                if (file.locations().get(member) instanceof Location.Remote remote
+                        && !((renamed || compacting) && renamedLocations.contains(remote))) {
                     Violation.check(
                             machines.add(remote.holder().machineId()),
                             "P1: two members of a stripe are on machine {0}",
