@@ -1,11 +1,17 @@
 """Builds earlier releases from the repository's history."""
+import atexit
+
 from .fleet import *
 
+RELEASE_0_2_0 = "1ab9638"
+os.environ["SPONGEPOOL_BUILD"] = "never"
 
-def build_release(commit, build_directory, module="cli"):
-    """Returns the home of the release: SPONGEPOOL_OLD_HOME if that names a built checkout, and otherwise build_directory."""
+
+def build_release(commit=RELEASE_0_2_0, module="cli"):
+    """Returns the home of the release: SPONGEPOOL_OLD_HOME if that names a built one, and otherwise a temporary directory."""
     if "SPONGEPOOL_OLD_HOME" in os.environ:
         return os.environ["SPONGEPOOL_OLD_HOME"]
-    run_shell(f"git archive {commit} | tar -x -C {build_directory} && cd {build_directory} && "
-              f"mvn -o -q -Dquick -DskipTests package -pl {module} -am")
-    return build_directory
+    home = tempfile.mkdtemp(prefix="release")
+    atexit.register(shutil.rmtree, home)
+    run_shell(f"git archive {commit} | tar -x -C {home} && cd {home} && mvn -o -q -Dquick -DskipTests package -pl {module} -am")
+    return home
