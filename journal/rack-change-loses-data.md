@@ -8,12 +8,12 @@
 - **Fix.** Each sequence number goes to one holder only, so an inventory that lists another holder's number proves that both
   are one node. The owner then logs the new identity as the chunk's location. It asks for that inventory after a reply from
   an unexpected sender, after a holder's reminder, and of every newly sampled holder while one with chunks is unreachable. If
-  a new `machine.id` joins two members of a stripe, the stripe counts as degraded and one is repaired. For owners of 0.2.0, a
-  holder also keeps its rack until it starts without held chunks.
+  a new `machine.id` joins two members of a stripe, the stripe counts as degraded and one is repaired. A holder also keeps
+  its rack while an [owner of 0.2.0](pinned-name-splits-machine.md) has chunks on it.
 - **Rejected.** Leaving the rack out of `NodeInfo.equals` helps neither old owners nor a changed machine id or port. Keeping
   `machine.id` too would hide its correction. A first version also spared the holder's own unresolved puts from deletion,
   which hid a planted bug from `PlantedBugTest`.
-- **Tests.** `HolderIdentityTest`, `RestartDependencyTest.changesRackOnlyAtStartWithoutHeldChunks` and
+- **Tests.** `HolderIdentityTest`, `RestartDependencyTest.changesRackAndKeepsChunks` and
   `keepsChunksAfterPortsChangeWithoutSeed`, and the case `rack-change-loses-data`.
-- **Cost.** A busy node's new rack waits for an idle start. One log record for each chunk of a renamed holder, and one
-  renewal for each unused member of the working set after a failure. Not measured.
+- **Cost.** One log record for each chunk of a renamed holder, and one renewal for each unused member of the working set
+  after a failure. Not measured.

@@ -109,6 +109,11 @@ public final class NodeCore {
         membership.setFormerSeeds(addresses);
     }
 
+    /** See {@link Holder#canChangeIdentity}. */
+    public boolean canChangeIdentity() {
+        return holder.canChangeIdentity();
+    }
+
     public OwnerAddresses getOwnerAddresses() {
         return holder.getOwnerAddresses();
     }

@@ -172,8 +172,7 @@ final class Node {
             nodeCore.changeIdentity(self);
             network.changeIdentity(self);
         };
-        CompletableFuture.runAsync(() -> identity.updateRack(admin).ifPresent(identityChanger), core)
-                .join();
+        core.execute(() -> identity.updateWhenSafe(nodeCore::canChangeIdentity, identityChanger, core));
         network.setConflictHandler((address, ipAddress) ->
                 identity.resolveConflict(address, ipAddress).ifPresent(identityChanger));
         SelfTest selfTest = new SelfTest(

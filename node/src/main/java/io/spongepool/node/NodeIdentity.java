@@ -1,10 +1,10 @@
 package io.spongepool.node;
 
 import io.netty.util.NetUtil;
-import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.message.NodeInfo;
-import io.spongepool.core.status.Metric;
+import io.spongepool.core.port.Scheduler;
 import io.spongepool.core.status.Problem;
+import io.spongepool.node.config.HostLookups;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.os.FileModes;
@@ -18,17 +18,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The identity that this node advertises. Owners record it with each chunk, so an automatic host name lasts as long as the
- * metadata log, and so does the IP address that replaces a duplicate name. Thread-safe.
+ * metadata log, and so does the IP address that replaces a duplicate name. The rack and an automatic machine id last while an
+ * owner of release 0.2.0 has chunks here. Thread-safe.
  */
 final class NodeIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
     private static final long CONFLICT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final NodeConfig config;
     private final Path file;
@@ -36,28 +40,32 @@ final class NodeIdentity {
     /** The advertised host, or null while it is the explicit {@code node.host}. */
     private volatile @Nullable String pinnedHost;
 
-    private volatile String rack;
+    private volatile NodeInfo self;
     private volatile long conflictExpiryNanos = System.nanoTime();
 
     /** The memory directory must be locked. */
     NodeIdentity(NodeConfig config) throws IOException {
         this.config = config;
         file = config.get(Settings.MEMORY_DIRECTORY).resolve("node.host");
-        rack = config.getLookups()
-                .findPreviousRack()
-                .orElse(config.getNodeInfo().rack());
         String address = config.getNodeInfo().address();
         List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
         if (config.find(Settings.NODE_HOST).isEmpty()) {
             pinnedHost = lines.size() == 2 ? lines.get(1) : address.substring(0, address.lastIndexOf(':'));
-        } else if (lines.size() == 2
-                && lines.get(0).equals(address)
-                && NetUtil.createByteArrayFromIpAddressString(lines.get(1)) != null) {
+        } else if (lines.size() == 2 && lines.get(0).equals(address) && isIpAddress(lines.get(1))) {
             pinnedHost = lines.get(1);
         } else {
             Files.deleteIfExists(file);
         }
-        if (!getNodeInfo().address().equals(address)) {
+        String host = pinnedHost;
+        NodeInfo pinned = host == null ? config.getNodeInfo() : config.createNodeInfo(host);
+        HostLookups lookups = config.getLookups();
+        self = new NodeInfo(
+                pinned.address(),
+                config.find(Settings.MACHINE_ID)
+                        .or(lookups::findPreviousMachineId)
+                        .orElse(pinned.machineId()),
+                lookups.findPreviousRack().orElse(pinned.rack()));
+        if (!self.address().equals(address)) {
             LOG.info(
                     "This node advertises {} and not {} until its machine reboots, or {} is deleted while it is stopped",
                     getNodeInfo().address(),
@@ -68,29 +76,41 @@ final class NodeIdentity {
     }
 
     NodeInfo getNodeInfo() {
-        String host = pinnedHost;
-        NodeInfo node = host == null ? config.getNodeInfo() : config.createNodeInfo(host);
-        return new NodeInfo(node.address(), node.machineId(), rack);
+        return self;
     }
 
     /**
-     * Replaces the previous process's rack with the configured one, and returns the identity if it has changed. Owners of
-     * release 0.2.0 take a node in another rack for another node, so the change waits for a start without held chunks.
-     * Call it on the core executor.
+     * Passes the configured rack and machine id to {@code identityChanger} once {@code isSafe}, if they differ from the
+     * previous process's. Call it on {@code core}.
      */
-    Optional<NodeInfo> updateRack(AdminService admin) {
-        String configuredRack = config.getNodeInfo().rack();
-        if (rack.equals(configuredRack)) {
-            return Optional.empty();
+    void updateWhenSafe(BooleanSupplier isSafe, Consumer<NodeInfo> identityChanger, Scheduler core) {
+        NodeInfo target = createTargetIdentity();
+        if (target.equals(self)) {
+            return;
         }
-        if (admin.getStatus().get(Metric.HELD_CHUNKS) > 0) {
-            LOG.info(
-                    "This node stays in rack {}, and moves to {} at a start without held chunks", rack, configuredRack);
-            return Optional.empty();
+        if (!isSafe.getAsBoolean()) {
+            core.schedule(UPDATE_INTERVAL_NANOS, () -> updateWhenSafe(isSafe, identityChanger, core));
+            return;
         }
-        rack = configuredRack;
+        LOG.info("This node is now on machine {} in rack {}", target.machineId(), target.rack());
+        self = target;
         restoreFile();
-        return Optional.of(getNodeInfo());
+        identityChanger.accept(target);
+    }
+
+    /** An automatic machine id follows the host name, which all nodes of a machine share, unless that is a duplicate. */
+    private NodeInfo createTargetIdentity() {
+        NodeInfo configured = config.getNodeInfo();
+        String host = pinnedHost;
+        if (host == null) {
+            return configured;
+        }
+        NodeInfo pinned = config.createNodeInfo(host);
+        return isIpAddress(host) ? pinned : new NodeInfo(pinned.address(), configured.machineId(), configured.rack());
+    }
+
+    private static boolean isIpAddress(String host) {
+        return NetUtil.createByteArrayFromIpAddressString(host) != null;
     }
 
     /** Returns the new identity, unless {@code address} is outdated or already that of {@code localIpAddress}. */
@@ -105,6 +125,7 @@ final class NodeIdentity {
             return Optional.empty();
         }
         pinnedHost = host;
+        self = createTargetIdentity();
         LOG.warn(
                 "Another node also has the address {}, so this node now advertises {}. Give each machine its own host "
                         + "name or {}",
@@ -125,7 +146,7 @@ final class NodeIdentity {
 
     /** Writes the files that record the identity, unless they are current. A full tmpfs must not stop the node. */
     synchronized void restoreFile() {
-        config.getLookups().storeResults(rack);
+        config.getLookups().storeResults(self);
         String host = pinnedHost;
         if (host != null) {
             try {

@@ -19,6 +19,9 @@ public final class RequestTable {
     /** The timeout of puts and gets, which can wait for a disk. Hedging reacts much sooner. */
     public static final long DATA_TIMEOUT_NANOS = 15 * Durations.SECOND;
 
+    /** Set in every request id. Releases up to 0.2.0 never set it, and lose the chunks of a holder whose identity changes. */
+    public static final long IDENTITY_TRACKING_FLAG = 1L << 62;
+
     /** Receives the reply and owns its payload, or receives null if there is none. Called exactly once. */
     public interface ReplyHandler {
         void onReply(PeerMessage.@Nullable Reply reply);
@@ -35,7 +38,7 @@ public final class RequestTable {
     public RequestTable(NodeContext context) {
         this.context = context;
         // A reply to the previous process must not match a request of this one.
-        this.nextRequestId = context.environment.random().nextLong() >>> 2;
+        this.nextRequestId = context.environment.random().nextLong() >>> 3 | IDENTITY_TRACKING_FLAG;
     }
 
     /** {@code listener} receives the expected and the actual sender of each reply that is dropped for its sender. */

@@ -45,6 +45,11 @@ public final class Holder {
         return reclaimer;
     }
 
+    /** Returns whether every owner of a held copy would recognize this node under a new machine id or rack. */
+    public boolean canChangeIdentity() {
+        return leases.getLeases().stream().allMatch(lease -> lease.ownerTracksIdentity || lease.copies.isEmpty());
+    }
+
     public OwnerAddresses getOwnerAddresses() {
         return leases.ownerAddresses;
     }

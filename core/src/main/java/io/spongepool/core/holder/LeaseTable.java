@@ -2,6 +2,7 @@ package io.spongepool.core.holder;
 
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.common.SequenceDigest;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.message.HeldChunks;
@@ -85,6 +86,7 @@ final class LeaseTable {
     /** Renews a lease and compares digests. The owner, not the holder, decides what a difference means. */
     PeerMessage reconcile(NodeInfo owner, PeerMessage.Renew renew, Load load) {
         Lease lease = renewLease(owner, renew.ownerId(), renew.leaseMillis());
+        lease.ownerTracksIdentity = (renew.requestId() & RequestTable.IDENTITY_TRACKING_FLAG) != 0;
         lease.horizon = Math.max(lease.horizon, renew.horizon());
         freeUnreliableOrphans(lease, renew);
         if (renew.start() > renew.horizon()

@@ -30,6 +30,9 @@ record HostIdentity(
     /** Resolves the host names and the administrators, and runs the topology script. */
     static HostIdentity probeHost(NodeConfig config) throws IOException {
         HostLookups lookups = config.getLookups();
+        for (String name : List.of(getPeerBindName(config), config.get(Settings.HTTP_BIND))) {
+            lookups.validatePreviousResult(Service.ADDRESS, name, HostProbe::isLocalAddress);
+        }
         Set<Integer> adminUserIds = new HashSet<>();
         for (String user : config.find(Settings.ADMIN_USERS).orElse(List.of())) {
             lookups.runRequiredQuery(Service.USER, user, () -> String.valueOf(HostProbe.resolveUserId(user)))
@@ -97,14 +100,20 @@ record HostIdentity(
         return address;
     }
 
-    private static InetSocketAddress resolvePeerBindAddress(NodeConfig config) throws ConfigException {
-        String name = config.find(Settings.NETWORK_BIND)
+    private static String getPeerBindName(NodeConfig config) {
+        return config.find(Settings.NETWORK_BIND)
                 .or(() -> config.find(Settings.NODE_HOST))
                 .orElse("0.0.0.0");
+    }
+
+    private static InetSocketAddress resolvePeerBindAddress(NodeConfig config) throws ConfigException {
+        String name = getPeerBindName(config);
         Optional<InetAddress> resolved = resolveHost(config, Settings.NETWORK_BIND, name, true);
-        // Without TLS, the bind address may be all that keeps other networks out.
+        // Listening on all addresses must not defeat network.bind, or expose a node without TLS.
         config.checkSetting(
-                resolved.isPresent() || config.get(Settings.TLS_ENABLED),
+                resolved.isPresent()
+                        || (config.get(Settings.TLS_ENABLED)
+                                && config.find(Settings.NETWORK_BIND).isEmpty()),
                 Settings.NETWORK_BIND,
                 "cannot resolve '" + name + "'");
         InetAddress address = resolved.orElse(InetAddress.getLoopbackAddress());

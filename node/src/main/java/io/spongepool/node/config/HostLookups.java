@@ -1,5 +1,6 @@
 package io.spongepool.node.config;
 
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.StateFile;
 import io.spongepool.node.storage.ThreadPools;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,7 @@ public final class HostLookups {
     private static final Logger LOG = LoggerFactory.getLogger(HostLookups.class);
     private static final String FILE_NAME = "lookups";
     private static final String RACK_KEY = "rack";
+    private static final String MACHINE_KEY = "machine";
 
     /** The stored result of a query that has never succeeded. */
     private static final String NO_RESULT = "";
@@ -49,6 +53,11 @@ public final class HostLookups {
 
     /** Lets the resolver try its second name server, after 5 s. */
     private static final int NEW_QUERY_TIMEOUT_SECONDS = 7;
+
+    /** For a required query without a previous result: the third name server, or a script's own timeout of 10 s. */
+    private static final int REQUIRED_QUERY_TIMEOUT_SECONDS = 12;
+
+    private static final long RETRY_DELAY_MILLIS = 500;
 
     /** Enough for an answer from /etc/hosts or /etc/passwd. */
     private static final long LOCAL_ANSWER_TIMEOUT_MILLIS = 200;
@@ -71,7 +80,7 @@ public final class HostLookups {
         file = new StateFile(path);
         restart = previousResultsUsed && DirectoryLock.hasLockFile(memoryDirectory);
         Optional<Map<String, String>> entries = restart ? file.readEntries() : Optional.empty();
-        previousResults = entries.orElse(Map.of());
+        previousResults = new HashMap<>(entries.orElse(Map.of()));
         // Every release rewrites the lock file at its start.
         fileCurrent = entries.isPresent()
                 && path.toFile().lastModified()
@@ -91,9 +100,14 @@ public final class HostLookups {
         return Optional.ofNullable(fileCurrent ? previousResults.get(RACK_KEY) : null);
     }
 
-    /** Writes the results and the advertised {@code rack}, if the tmpfs has room. Call it while holding the lock. */
-    public synchronized void storeResults(String rack) {
-        results.put(RACK_KEY, rack);
+    public Optional<String> findPreviousMachineId() {
+        return Optional.ofNullable(fileCurrent ? previousResults.get(MACHINE_KEY) : null);
+    }
+
+    /** Writes the results and the advertised identity, if the tmpfs has room. Call it while holding the lock. */
+    public synchronized void storeResults(NodeInfo self) {
+        results.put(RACK_KEY, self.rack());
+        results.put(MACHINE_KEY, self.machineId());
         if (file.writeEntries(results) && !fileTouched) {
             try {
                 Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
@@ -118,6 +132,12 @@ public final class HostLookups {
         return runQuery(service, key, query, true);
     }
 
+    /** Forgets the previous result of a query unless {@code isValid} accepts it. The setting still counts as known. */
+    void validatePreviousResult(Service service, String argument, Predicate<String> isValid) {
+        previousResults.computeIfPresent(
+                createKey(service, argument), (key, result) -> isValid.test(result) ? result : NO_RESULT);
+    }
+
     /** Runs a query without which the node works too. */
     Optional<String> runOptionalQuery(Service service, String argument, Query query) {
         return runQuery(service, createKey(service, argument), query, false);
@@ -127,9 +147,13 @@ public final class HostLookups {
         String result = results.get(key);
         if (result == null) {
             try {
-                result = fetchWithTimeout(service, key, query);
+                // A wrong rack would cost the chunks that owners of release 0.2.0 have placed here.
+                boolean retried = service == Service.TOPOLOGY && !previousResults.containsKey(key);
+                result = fetchWithTimeout(service, key, retried ? () -> fetchWithRetries(query) : query, required);
             } catch (ConfigException e) {
-                result = previousResults.getOrDefault(key, NO_RESULT);
+                // The user may have been deleted, and its id reused.
+                boolean revoked = service == Service.USER && !(e.getCause() instanceof TimeoutException);
+                result = revoked ? NO_RESULT : previousResults.getOrDefault(key, NO_RESULT);
                 if (!result.equals(NO_RESULT)) {
                     LOG.warn("{}; using the previous result, {}", e.getMessage(), result);
                 } else if (required) {
@@ -141,8 +165,29 @@ public final class HostLookups {
         return result.equals(NO_RESULT) ? Optional.empty() : Optional.of(result);
     }
 
-    private String fetchWithTimeout(Service service, String key, Query query) throws ConfigException {
+    /** Repeats {@code query} until it succeeds or the thread is interrupted. */
+    private static String fetchWithRetries(Query query) throws ConfigException {
+        while (true) {
+            try {
+                return query.fetchResult();
+            } catch (ConfigException e) {
+                LOG.warn("{}", e.getMessage());
+                try {
+                    Thread.sleep(RETRY_DELAY_MILLIS);
+                } catch (InterruptedException interrupt) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private String fetchWithTimeout(Service service, String key, Query query, boolean required) throws ConfigException {
         int timeoutSeconds = previousResults.containsKey(key) ? KNOWN_QUERY_TIMEOUT_SECONDS : NEW_QUERY_TIMEOUT_SECONDS;
+        if (required
+                && service != Service.USER
+                && previousResults.getOrDefault(key, NO_RESULT).equals(NO_RESULT)) {
+            timeoutSeconds = REQUIRED_QUERY_TIMEOUT_SECONDS;
+        }
         long timeoutMillis = unresponsiveServices.contains(service)
                 ? LOCAL_ANSWER_TIMEOUT_MILLIS
                 : TimeUnit.SECONDS.toMillis(timeoutSeconds);

@@ -1,5 +1,6 @@
 package io.spongepool.node.config;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.DatagramSocket;
@@ -31,6 +32,17 @@ final class HostProbe {
             return Optional.of(socket.getLocalAddress());
         } catch (IOException e) {
             return Optional.empty();
+        }
+    }
+
+    /** Returns whether {@code text} is an IP address on which this machine can listen. */
+    static boolean isLocalAddress(String text) {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(text);
+        try {
+            return address != null
+                    && (address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null);
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -3,6 +3,7 @@ package io.spongepool.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.node.config.HostLookups.Query;
 import io.spongepool.node.config.HostLookups.Service;
 import io.spongepool.node.storage.DirectoryLock;
@@ -11,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,13 +46,54 @@ class HostLookupsTest {
         runFirstStart();
         for (int count = 0; count < 2; count++) {
             HostLookups lookups = createLookups();
-            assertThat(lookups.runRequiredQuery(Service.USER, "yarn", FAILING_QUERY))
-                    .contains("100");
+            assertThat(lookups.runRequiredQuery(Service.ADDRESS, "worker", FAILING_QUERY))
+                    .contains("192.0.2.1");
             assertThat(lookups.findPreviousRack()).contains("/rack");
             finishStart(lookups);
         }
-        assertThat(createLookups().runRequiredQuery(Service.USER, "yarn", () -> "200"))
-                .contains("200");
+        assertThat(createLookups().runRequiredQuery(Service.ADDRESS, "worker", () -> "192.0.2.2"))
+                .contains("192.0.2.2");
+    }
+
+    @Test
+    void restartsWithoutAdministratorWhoNoLongerExists() throws IOException {
+        runFirstStart();
+        assertThat(createLookups().runRequiredQuery(Service.USER, "yarn", FAILING_QUERY))
+                .isEmpty();
+    }
+
+    @Test
+    void waitsForSlowLookupIfPreviousAddressIsNotLocal() throws IOException {
+        runFirstStart();
+        HostLookups lookups = createLookups();
+        lookups.validatePreviousResult(Service.ADDRESS, "worker", HostProbe::isLocalAddress);
+        Query slowQuery = () -> new CompletableFuture<String>()
+                .completeOnTimeout("127.0.0.1", 3, TimeUnit.SECONDS)
+                .join();
+        assertThat(lookups.runRequiredQuery(Service.ADDRESS, "worker", slowQuery))
+                .contains("127.0.0.1");
+    }
+
+    @Test
+    void retriesTopologyScriptAfterUpgrade() throws IOException {
+        runFirstStart();
+        Files.delete(directory.resolve("lookups"));
+        AtomicInteger callCount = new AtomicInteger();
+        Query query = () -> callCount.incrementAndGet() < 3 ? FAILING_QUERY.fetchResult() : "/rack";
+        assertThat(createLookups().runRequiredQuery(Service.TOPOLOGY, "/script", query))
+                .contains("/rack");
+    }
+
+    @Test
+    void refusesRestartWithUnresolvedBindAddress() throws IOException {
+        runFirstStart();
+        Files.delete(directory.resolve("lookups"));
+        // The JDK rejects this host without asking a name server.
+        Path file = Files.writeString(
+                directory.resolve("node.properties"),
+                "node.host=127.0.0.1\nnetwork.bind=[:::]\nmemory.directory=" + directory);
+        assertThatThrownBy(() -> NodeConfig.loadForStart(file))
+                .hasMessageContainingAll("network.bind", "cannot resolve");
     }
 
     @Test
@@ -100,13 +144,15 @@ class HostLookupsTest {
     private void runFirstStart() throws IOException {
         HostLookups lookups = createLookups();
         assertThat(lookups.runRequiredQuery(Service.USER, "yarn", () -> "100")).contains("100");
+        assertThat(lookups.runRequiredQuery(Service.ADDRESS, "worker", () -> "192.0.2.1"))
+                .contains("192.0.2.1");
         finishStart(lookups);
     }
 
     private void finishStart(HostLookups lookups) throws IOException {
         try (DirectoryLock lock = new DirectoryLock(directory)) {
             lock.ensureLocked();
-            lookups.storeResults("/rack");
+            lookups.storeResults(new NodeInfo("worker:7420", "worker", "/rack"));
         }
     }
 

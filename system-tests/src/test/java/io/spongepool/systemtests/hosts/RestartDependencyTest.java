@@ -57,7 +57,9 @@ class RestartDependencyTest {
             }
 
             verifyFile(file, 1, FILE_BYTES);
-            Tasks.waitForStatus(cluster.getNode(1), "renamed1", !stateFilesKept);
+            // The machine id follows the host name in both cases.
+            Tasks.waitForStatus(cluster.getNode(1), "renamed1", true);
+            Tasks.waitForStatus(cluster.getNode(1), "renamed1:7420", !stateFilesKept);
         }
     }
 
@@ -107,21 +109,20 @@ class RestartDependencyTest {
     }
 
     @Test
-    void changesRackOnlyAtStartWithoutHeldChunks() throws Exception {
+    void changesRackAndKeepsChunks() throws Exception {
         Path script = writeScript("echo /first-rack");
-        try (LocalCluster cluster =
-                createBuilder().setting("rack.script", script.toString()).start()) {
-            LocalNode holder = cluster.getNode(1);
-            try (SpillSession session = Tasks.openSession(cluster.getNode(OWNER_INDEX))) {
-                SpillFile file = writeRemoteFile(cluster, session);
-                writeScript("echo /second-rack");
+        try (LocalCluster cluster = createBuilder()
+                        .setting("rack.script", script.toString())
+                        .start();
+                SpillSession session = Tasks.openSession(cluster.getNode(OWNER_INDEX))) {
+            SpillFile file = writeRemoteFile(cluster, session);
+            writeScript("echo /second-rack");
+            for (LocalNode holder : cluster.getNodes().subList(0, OWNER_INDEX)) {
                 holder.restart();
-                Tasks.waitForStatus(holder, "/second-rack", false);
-                verifyFile(file, 1, FILE_BYTES);
+                await().atMost(Tasks.TIMEOUT)
+                        .until(() -> Files.readString(holder.getLogFile()).contains("in rack /second-rack"));
             }
-            await().atMost(Tasks.TIMEOUT).until(() -> holder.getMetric("HELD_CHUNKS") == 0);
-            holder.restart();
-            Tasks.waitForStatus(holder, "/second-rack", true);
+            verifyFile(file, 1, FILE_BYTES);
         }
     }
 

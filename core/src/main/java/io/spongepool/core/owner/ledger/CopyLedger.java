@@ -1,10 +1,12 @@
 package io.spongepool.core.owner.ledger;
 
 import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.membership.Membership;
 import io.spongepool.core.owner.peer.DeleteBatcher;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.session.Chunk;
@@ -46,6 +48,7 @@ public final class CopyLedger {
 
     private final Set<Session> stagingSessions = new LinkedHashSet<>();
     private TierBytes placedBytes = TierBytes.ZERO;
+    private long addressChangeNanos = Durations.NEVER;
 
     public CopyLedger(
             NodeContext context, Capacity capacity, HolderTable holders, DeleteBatcher deletes, Trigger progress) {
@@ -135,9 +138,21 @@ public final class CopyLedger {
 
     /** Records that the holder of {@code chunk} now has the identity in {@code location}. */
     void changeHolder(Chunk chunk, Location.Remote location) {
+        if (chunk.getLocation() instanceof Location.Remote previous
+                && !previous.holder().address().equals(location.holder().address())) {
+            addressChangeNanos = context.getRunningNanos();
+        }
         unregisterChunk(chunk);
         commitInPlace(chunk, location);
         registerChunk(chunk);
+    }
+
+    /**
+     * Returns whether a holder has just returned under another address. Others may be exchanging addresses too, so a copy
+     * that is missing at its recorded address may be on a node that has yet to restart.
+     */
+    public boolean hasRecentAddressChange() {
+        return context.getRunningNanos() - addressChangeNanos < Membership.RESTART_NANOS;
     }
 
     /** Returns the chunks that must move because another member of their stripe is on their machine. */

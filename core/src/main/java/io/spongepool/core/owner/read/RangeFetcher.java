@@ -220,7 +220,8 @@ public final class RangeFetcher {
         }
 
         private boolean isLost(Chunk member) {
-            return member.isDamaged()
+            boolean mayHaveMoved = member.getLocation() instanceof Location.Remote && ledger.hasRecentAddressChange();
+            return (member.isDamaged() && !mayHaveMoved)
                     || (member.getLocation() instanceof Location.Remote remote
                             && holders.getOrCreate(remote.holder())
                                     .isUnreachableFor(
