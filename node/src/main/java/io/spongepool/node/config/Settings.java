@@ -62,12 +62,12 @@ public final class Settings {
             "machine.id",
             AUTO,
             NAME,
-            "The failure domain: no two chunks of a stripe go to nodes with the same id. `auto` is `node.host`. Nodes in containers or virtual machines on one physical machine must share an id.");
+            "The failure domain: no two chunks of a stripe go to nodes with the same id. `auto` is `node.host` if that is set, and the current host name otherwise. Nodes in containers or virtual machines on one physical machine must share an id.");
     public static final Setting<String> RACK_ID = defineSetting(
             "rack.id",
             AUTO,
             NAME,
-            "This node's rack; holders in the same rack are preferred. `auto` is the output of `rack.script`, or `/default-rack` without one. A new rack takes effect at a start without other nodes' chunks.");
+            "This node's rack; holders in the same rack are preferred. `auto` is the output of `rack.script`, or `/default-rack` without one. A new rack takes effect once no node of release 0.2.0 has chunks on this one.");
     public static final Setting<Path> RACK_SCRIPT = defineSetting(
             "rack.script",
             NONE,
