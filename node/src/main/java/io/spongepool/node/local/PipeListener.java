@@ -42,6 +42,9 @@ final class PipeListener implements AutoCloseable {
     /** A scan deletes a user's further entries at once, because each slows every later connection. */
     private static final int MAX_PENDING_ENTRIES_PER_USER = 256;
 
+    /** A scan then starts again, so that new claims, which a tmpfs usually lists first, do not wait for its end. */
+    private static final int MAX_DELETIONS_PER_SCAN = 4096;
+
     private static final int LARGE_PIPE_BYTES = 256 << 10;
 
     private static final ByteBuffer ALIVE_BYTE = ByteBuffer.allocateDirect(1);
@@ -117,10 +120,37 @@ final class PipeListener implements AutoCloseable {
     private void acceptClaims() {
         try {
             requireNonNull(listenPipe).fd().read(discardedBytes, 0, discardedBytes.capacity());
-            Map<Integer, Integer> pendingCountsByUser = new HashMap<>();
-            forEachEntry(entry -> examineEntry(entry, pendingCountsByUser));
-        } catch (IOException e) {
+            scanDirectory();
+        } catch (IOException | DirectoryIteratorException e) {
             LOGGER.warn("Cannot accept connections in {}: {}", directory, e.toString());
+        }
+    }
+
+    private void scanDirectory() throws IOException {
+        Map<Integer, Integer> pendingCountsByUser = new HashMap<>();
+        int deletedCount = 0;
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+            for (Path entry : entries) {
+                if (!tryDeleteExcessEntry(entry, pendingCountsByUser)) {
+                    examineEntry(entry, pendingCountsByUser);
+                } else if (++deletedCount == MAX_DELETIONS_PER_SCAN) {
+                    // The byte starts another scan, after the events of the socket.
+                    requireNonNull(listenPipe).fd().write(discardedBytes, 0, 1);
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Does not test the entry's lock, which would take several times as long. */
+    private static boolean tryDeleteExcessEntry(Path entry, Map<Integer, Integer> pendingCountsByUser) {
+        try {
+            int userId = FileModes.getOwnerId(entry);
+            return userId != ProcessUsers.OWN_USER_ID
+                    && pendingCountsByUser.getOrDefault(userId, 0) > MAX_PENDING_ENTRIES_PER_USER
+                    && Files.deleteIfExists(entry);
+        } catch (IOException e) {
+            return false;
         }
     }
 
@@ -131,12 +161,6 @@ final class PipeListener implements AutoCloseable {
         }
         try {
             int userId = FileModes.getOwnerId(entry);
-            if (userId != ProcessUsers.OWN_USER_ID
-                    && pendingCountsByUser.getOrDefault(userId, 0) > MAX_PENDING_ENTRIES_PER_USER) {
-                // A test of the lock would take several times as long.
-                deleteEntry(entry);
-                return;
-            }
             BasicFileAttributes attributes =
                     Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
             FileLockOwner owner =
