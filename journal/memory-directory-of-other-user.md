@@ -9,7 +9,7 @@ and read other users' shared memory.
 whenever the node recreates a file; otherwise `FileKeeper` writes nothing and reports a problem. The check precedes the
 unpacking of native libraries, which may use that directory.
 
-The same holds one level up, and for the socket and the disks: `Directories.checkCreators` rejects a path with a part,
+The same holds one level up, and for the socket: `Directories.checkCreators` rejects a path with a part,
 or a link, that a third user has created in a directory that all may write.
 
 **Test.** `MemoryDirectoryAccessTest`, `SegmentDirectoryTest.refusesDirectoryOfOtherUser`.

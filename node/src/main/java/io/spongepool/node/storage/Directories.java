@@ -23,12 +23,8 @@ public final class Directories {
 
     private Directories() {}
 
-    /**
-     * Creates {@code directory} for this user only, unless it exists. All may traverse the parents that it creates.
-     * Throws if {@link #checkCreators} does.
-     */
+    /** Creates {@code directory} for this user only, unless it exists. All may traverse the parents that it creates. */
     public static void createPrivateDirectory(Path directory) throws IOException {
-        checkCreators(directory);
         if (!Files.isDirectory(directory)) {
             Path parent = requireNonNull(directory.toAbsolutePath().getParent());
             if (!Files.isDirectory(parent)) {
@@ -38,7 +34,6 @@ public final class Directories {
             // Unlike createDirectory, this tolerates another thread that creates it too.
             Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            checkCreators(directory);
         }
     }
 
@@ -60,7 +55,8 @@ public final class Directories {
         int ownerId = FileModes.getOwnerId(entry);
         if (ownerId != 0 && ownerId != ProcessUsers.OWN_USER_ID && (FileModes.getMode(parent) & OTHER_WRITE) != 0) {
             throw new IOException(entry + " belongs to user " + Integer.toUnsignedString(ownerId)
-                    + ", and any user may create files in " + parent + "; remove it, or choose another directory");
+                    + ", and any user may create files in " + parent
+                    + "; choose another directory, or remove that one if it is unused");
         }
     }
 

@@ -2,7 +2,9 @@ package io.spongepool.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spongepool.node.os.ProcessUsers;
 import io.spongepool.node.os.TestProcesses;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -21,6 +23,17 @@ class DirectoryLockTest {
     public static void main(String[] arguments) throws IOException {
         try (FileChannel channel = FileChannel.open(Path.of(arguments[0], "node.lock"), StandardOpenOption.WRITE)) {
             System.out.println("available: " + (channel.tryLock() != null));
+        }
+    }
+
+    @Test
+    void locksDiskDirectoryBelowThatOfOtherUser(@TempDir Path mountPoint) throws IOException {
+        assumeTrue(ProcessUsers.OWN_USER_ID == 0, "Changing the owner requires root");
+        Files.setAttribute(mountPoint, "unix:mode", 01777);
+        Path parent = Files.setAttribute(Files.createDirectory(mountPoint.resolve("yarn")), "unix:uid", 61_001);
+        try (DirectoryLock lock = new DirectoryLock(parent.resolve("spongepool"))) {
+            lock.ensureLocked();
+            assertThat(lock.isIntact()).isTrue();
         }
     }
 

@@ -44,7 +44,10 @@ public final class MemoryDirectoryAccess {
 
     /** Creates {@code directory} if it is missing. Throws if another user has created it. */
     public static void ensureDirectory(Path directory) throws IOException {
+        Directories.checkCreators(directory);
         Directories.createPrivateDirectory(directory);
+        // Another user may have created a part of the path meanwhile.
+        Directories.checkCreators(directory);
         checkOwner(directory);
     }
 
