@@ -15,4 +15,7 @@
   turned the JVM's preallocated error into an `IllegalArgumentException`.
 - **Tests.** `ResourceShortageTest.survivesFullHeap`, and `AllocationFailureTest`, which injects the error at each allocation
   site that its task reaches.
-- **Cost.** A few milliseconds in the first `open` of a JVM (estimated).
+- **Cost.** Measured for all fixes of the client together, with the old and the new client alternating on a heavily loaded
+  machine. A new JVM's first session with a file of 1 MiB took at best 35 ms instead of 29, and a median of 71 instead of 47 (15
+  runs each). An independent tester found `open` 1.4 to 3 times slower. Transfers in calls of 64 KiB and files of 4 KiB differed
+  by less than the noise (3 runs each).

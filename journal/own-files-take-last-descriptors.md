@@ -4,8 +4,9 @@
 - **Symptom.** On Java 8, a restart of the node ended the session after 60 s.
 - **Cause.** [Own files had taken all descriptors](descriptor-limit-ends-session.md). A lost connection frees two, and the
   handshake needed three.
-- **Fix.** The request pipe is opened once, for both directions, so the handshake needs two. A shortage is a local failure,
-  whose timeout fails only the waiting calls.
+- **Fix.** Without a third descriptor, the request pipe stays open for both directions. A write to it would outlast the node, so
+  only the sending thread, which a close interrupts, then writes. A shortage is a local failure, whose timeout fails only the
+  waiting calls.
 - **Failed attempts.** On Java 17 the test still failed: the fallback to the socket made the JDK open its two sources of random
   bytes for good. The first socket now requires eight free descriptors.
 - **Tests.** `ResourceShortageTest.leavesDescriptorsToTaskAndReconnectsWithoutFreeOnes` and, among the long tests,

@@ -2,6 +2,7 @@ package io.spongepool.client;
 
 import io.spongepool.protocol.PipeLayout;
 import java.io.File;
+import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -18,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
  * native library, so it works on every Java version and in any number of class loaders. See journal/client-transport.md.
  */
 final class PipeHandshake {
-    /** The most descriptors that are open at once. A lost connection frees as many. */
+    /** The descriptors that a handshake requires. A lost connection frees as many. */
     static final int DESCRIPTOR_COUNT = 2;
 
     private static final long MIN_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
@@ -57,11 +58,16 @@ final class PipeHandshake {
         }
         FileChannel replyPipe = transport.registerResource(
                 openPipe(directory.resolve(name + PipeLayout.REPLY_SUFFIX), StandardOpenOption.READ));
-        // Opened for both directions, which cannot block and needs no third descriptor. The reply pipe shows the node's
-        // end.
-        RandomAccessFile requestPipe = transport.registerResource(new RandomAccessFile(
-                directory.resolve(name + PipeLayout.REQUEST_SUFFIX).toFile(), "rw"));
-        transport.setPipes(replyPipe, transport.registerResource(new FileOutputStream(requestPipe.getFD())));
+        File requestPath = directory.resolve(name + PipeLayout.REQUEST_SUFFIX).toFile();
+        RandomAccessFile bothEnds = transport.registerResource(new RandomAccessFile(requestPath, "rw"));
+        try {
+            FileOutputStream writeEnd = transport.registerResource(new FileOutputStream(requestPath));
+            transport.setPipes(replyPipe, writeEnd.getChannel(), writeEnd);
+            bothEnds.close();
+        } catch (FileNotFoundException e) {
+            // No third descriptor is free. A write to this one outlasts the node, so callers must not write themselves.
+            transport.setPipes(replyPipe, bothEnds.getChannel(), null);
+        }
     }
 
     private static FileChannel openPipe(Path path, StandardOpenOption direction) throws IOException {

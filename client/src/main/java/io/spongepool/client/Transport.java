@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.protocol.PipeLayout;
 import io.spongepool.protocol.ProtocolLimits;
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.InvocationTargetException;
@@ -71,10 +70,11 @@ final class Transport {
         return resource;
     }
 
-    void setPipes(FileChannel replyPipe, FileOutputStream requestPipe) {
+    /** {@code requestStream}, if any, writes to {@code requestPipe} and fails when the node has closed that. */
+    void setPipes(FileChannel replyPipe, FileChannel requestPipe, @Nullable OutputStream requestStream) {
         input = replyPipe;
-        output = requestPipe.getChannel();
-        uninterruptibleOutput = requestPipe;
+        output = requestPipe;
+        uninterruptibleOutput = requestStream;
     }
 
     ScatteringByteChannel getInput() {
