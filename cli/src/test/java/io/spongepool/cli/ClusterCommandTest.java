@@ -50,6 +50,7 @@ final class ClusterCommandTest {
                             "node.properties",
                             "node.sock",
                             "node.sock.grant",
+                            "node.sock.paths",
                             "node.sock.pipes",
                             "node.pid",
                             "node.log",
