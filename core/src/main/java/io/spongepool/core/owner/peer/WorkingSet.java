@@ -30,7 +30,8 @@ public final class WorkingSet {
      */
     private static final int HOLDER_SHARE_DIVISOR = 16;
 
-    private static final int MAX_REBALANCES_PER_SAMPLE = 8;
+    /** Members reach their share together, and an active owner gets one sample a second. See journal/lender-balance-test.md. */
+    private static final int MAX_REBALANCES_PER_SAMPLE = 16;
 
     /** Below {@link #MAX_HOLDER_FACTOR}, so that full members can still be replaced. */
     private static final int MAX_REBALANCE_HOLDER_FACTOR = 2;
