@@ -72,6 +72,20 @@ class LeaseTest {
     }
 
     @Test
+    void survivesOutageOf40SecondsAtAnyPhaseOfRenewals() {
+        long heldCount = holder.getStatus().get(Metric.HELD_CHUNKS);
+        for (int phase = 0; phase < 25; phase++) {
+            cluster.killNode(cluster.owner);
+            // The last second stands for the new connection.
+            cluster.queue.runFor(41 * SECOND);
+            cluster.startNode(cluster.owner);
+            cluster.queue.runFor(15 * SECOND + phase * SECOND / 5);
+        }
+        assertThat(holder.getStatus().get(Metric.EXPIRED_LEASES_TOTAL)).isZero();
+        assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isPositive().isEqualTo(heldCount);
+    }
+
+    @Test
     void remindsOverdueOwnerWithoutExtendingLease() {
         cluster.queue.runFor(60 * SECOND);
         assertThat(reminders).isEmpty();

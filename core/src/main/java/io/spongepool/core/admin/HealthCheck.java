@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class HealthCheck {
     private static final long MAX_VIEW_AGE_NANOS = RequestTable.CONTROL_TIMEOUT_NANOS + Durations.SECOND;
 
-    /** Exceeds the renewal interval of 5 s, the timeout of a renewal, and a pause too short to expire a report. */
+    /** Exceeds the renewal interval of 3 s, the timeout of a renewal, and a pause too short to expire a report. */
     private static final long RENEWAL_NANOS = 14 * Durations.SECOND;
 
     /** How old the first answers may be at the end, without a confirmation. */

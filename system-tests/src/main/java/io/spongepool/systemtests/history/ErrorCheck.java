@@ -7,7 +7,7 @@ import java.util.Set;
 /** Decides whether the recorded faults permit a failed call (P1, P4, P6), and whether its error is explicit (P2). */
 final class ErrorCheck {
     private static final long RESTART_LIMIT_MILLIS = 30_000;
-    /** The default lease of 45 s, less the renewal interval. */
+    /** The default lease of 45 s, less the renewal interval of 3 s and 2 s to connect again. */
     private static final long LEASE_LIMIT_MILLIS = 40_000;
 
     private static final long SAMPLE_WINDOW_MILLIS = 2_000;

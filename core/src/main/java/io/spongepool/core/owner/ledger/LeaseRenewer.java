@@ -19,7 +19,9 @@ import java.util.TreeMap;
 /** Renews the lease on each holder, and reconciles the holder's copies with the committed ones. */
 public final class LeaseRenewer {
     private static final int RENEWALS_PER_LEASE = 9;
-    private static final long MAX_INTERVAL_NANOS = 5 * Durations.SECOND;
+
+    /** The default lease of 45 s covers this interval, an outage of 40 s, and 2 s to connect again. */
+    private static final long MAX_INTERVAL_NANOS = 3 * Durations.SECOND;
 
     private final NodeContext context;
     private final HolderTable holders;
