@@ -1,6 +1,6 @@
 # One flipped bit in the log ended all sessions
 
-**Found by** the tests of storage faults, and reproduced by an independent tester of earlier bugs, a model.
+**Reproduced by** an independent tester of earlier bugs, a model.
 
 **Cause.** One checksum covers the whole file, and there was no second copy.
 

@@ -1,6 +1,6 @@
 # A log on an unmounted disk was replaced with an empty one
 
-**Found by** a review of the design, and reproduced by an independent tester of the core, a model. The tmpfs was full, so the log
+**Reproduced by** an independent tester of the core, a model. The tmpfs was full, so the log
 was on a disk, and that disk was mounted 3 s after the restart.
 
 **Cause.** The node took a dangling link to a log or staging file for a missing file.

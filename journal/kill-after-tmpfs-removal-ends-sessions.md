@@ -1,6 +1,6 @@
 # A kill right after the removal of the tmpfs files ended all sessions
 
-**Found by** the tests of host faults, and reproduced by an independent tester of earlier bugs, a model. All chunks were intact on
+**Reproduced by** an independent tester of earlier bugs, a model. All chunks were intact on
 the disks, but no log named them.
 
 **Cause.** The log existed only on tmpfs, and a removed file is rewritten only after 250 ms.
