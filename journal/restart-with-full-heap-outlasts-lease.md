@@ -10,7 +10,7 @@ processes have not ended. `EarlyLeaseRenewer` renews those leases each second un
 disks are opened, which can take 20 s if one hangs. Its renewals have an empty range, so holders of every release compare no
 copies. Dead tasks' leases are not renewed, and the lease's duration is unchanged.
 
-The case passed in three of its first four runs. The failure was at a load of 56 on 32 cores, with a start of 26 s; its log was not
+The case passed in four of five runs, once with a start of 27 s. The first run failed, at a load of 56 on 32 cores; its log was not
 kept. That build still queued repeated renewals behind the replay.
 
 **Test.** `SlowStartTest`, in which a pipe blocks the start for longer than a lease.
