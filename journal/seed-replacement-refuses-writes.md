@@ -11,4 +11,4 @@
 - **Tests.** `MembershipTest.usesFormerSeedWhileOnlyItKnowsMembers` and `forgetsFormerSeedThatNoMemberNeeds`, `SeedFileTest`,
   and the case `seed-replacement-refuses-writes`.
 - **Cost.** Full member lists every 20 s during the change. A node that moves to another cluster with the same credentials
-  stays in both, unless `seeds` is deleted. Not measured.
+  stays in both, unless it was drained. Not measured.

@@ -145,8 +145,6 @@ final class Node {
                         new OperatorLog()));
         LeaseOwnerFile ownerFile = new LeaseOwnerFile(memoryDirectory, nodeCore.getOwnerAddresses());
         SeedFile seedFile = new SeedFile(memoryDirectory, config.getSeeds(), System.currentTimeMillis());
-        nodeCore.setFormerSeeds(seedFile.listFormerSeeds());
-        network.setFormerSeeds(seedFile.listFormerSeeds());
         admin = nodeCore.getAdminService();
         nodeCore.setBuild(BuildInfo.readBuild());
         List<Path> allDirectories = Stream.concat(Stream.of(memoryDirectory), diskDirectories.stream())
@@ -168,6 +166,11 @@ final class Node {
 
         PoolLimitController poolLimit =
                 PoolLimitController.start(ComponentSettings.createPoolSettings(config), admin, localMemory, disk, core);
+        core.execute(() -> {
+            seedFile.forgetFormerSeedsIfDrained(admin.getStatus().summary().state());
+            nodeCore.setFormerSeeds(seedFile.listFormerSeeds());
+            network.setFormerSeeds(seedFile.listFormerSeeds());
+        });
         Consumer<NodeInfo> identityChanger = self -> {
             nodeCore.changeIdentity(self);
             network.changeIdentity(self);

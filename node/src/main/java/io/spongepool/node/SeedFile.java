@@ -1,6 +1,7 @@
 package io.spongepool.node;
 
 import io.spongepool.core.membership.FormerSeeds;
+import io.spongepool.core.status.HolderState;
 import io.spongepool.node.storage.StateFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,14 +32,22 @@ final class SeedFile {
         restoreFile();
     }
 
-    List<String> listFormerSeeds() {
+    /** A drained node has left its cluster, so its new seeds may be those of another. */
+    synchronized void forgetFormerSeedsIfDrained(HolderState state) {
+        if (state == HolderState.DRAINED) {
+            entries.values().removeIf(value -> !value.equals(CONFIGURED));
+            restoreFile();
+        }
+    }
+
+    synchronized List<String> listFormerSeeds() {
         return entries.keySet().stream()
                 .filter(seed -> !CONFIGURED.equals(entries.get(seed)))
                 .toList();
     }
 
     /** Writes the file if it is outdated or missing. */
-    void restoreFile() {
+    synchronized void restoreFile() {
         file.writeEntries(entries);
     }
 }

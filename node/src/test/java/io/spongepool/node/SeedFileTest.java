@@ -2,6 +2,7 @@ package io.spongepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.core.status.HolderState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,17 @@ class SeedFileTest {
     void nodeWithoutSeedsLeavesItsCluster() {
         assertThat(listFormerSeeds(0, "a:1")).isEmpty();
         assertThat(listFormerSeeds(0)).isEmpty();
+        assertThat(listFormerSeeds(0, "b:1")).isEmpty();
+    }
+
+    @Test
+    void drainedNodeLeavesItsCluster() {
+        assertThat(listFormerSeeds(0, "a:1")).isEmpty();
+        SeedFile file = new SeedFile(directory, List.of("b:1"), 0);
+        file.forgetFormerSeedsIfDrained(HolderState.ACTIVE);
+        assertThat(file.listFormerSeeds()).containsExactly("a:1");
+        file.forgetFormerSeedsIfDrained(HolderState.DRAINED);
+        assertThat(file.listFormerSeeds()).isEmpty();
         assertThat(listFormerSeeds(0, "b:1")).isEmpty();
     }
 
