@@ -55,6 +55,7 @@ final class ReclaimCommand implements Callable<Integer> {
     private boolean isReclaimPending(StatusReport report) {
         return report.node().state() == HolderState.RECLAIMING
                 || (report.node().state() == HolderState.DRAINING
-                        && report.getMetric(Metric.LENT_RESIDENT_BYTES) > keepBytes);
+                        && report.getMetric(Metric.RECLAIM_REMAINING_BYTES) - report.getMetric(Metric.HELD_DISK_BYTES)
+                                > keepBytes);
     }
 }

@@ -194,7 +194,10 @@ final class AdminCommandsTest {
                         SpillSession.open(fullCluster.getNode(2).getSocket(), "owner")) {
             LocalNode lender = fullCluster.getNode(1);
             SeededFile.writeFile(ownerSession, 8, 2);
-            await().atMost(Duration.ofMinutes(1)).until(() -> lender.getMetric("LENT_BYTES") > 0);
+            // A drain before the first stripe is committed would have nothing to wait for.
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> lender.getMetric("LENT_BYTES") > 0
+                            && fullCluster.getNode(2).getMetric("HOLDERS") == 2);
             // No machine is left to take the lender's chunks.
             lender.drain();
             assertThat(readOutput("reclaim", "--wait", "--socket", lender.getSocket()))

@@ -124,8 +124,7 @@ public final class Reclaimer {
     void updateGauges() {
         context.metrics.set(Metric.LEND_LIMIT_BYTES, getAdmissionLimitBytes());
         context.metrics.set(
-                Metric.RECLAIM_REMAINING_BYTES,
-                draining ? getUnreturnedBytes() + store.diskBytes.get() : getRemainingBytes());
+                Metric.RECLAIM_REMAINING_BYTES, getRemainingBytes() + (draining ? store.diskBytes.get() : 0));
         context.metrics.set(
                 Metric.RECLAIM_ELAPSED_SECONDS,
                 reclaimStartNanos == Durations.NEVER ? 0 : (context.getNanos() - reclaimStartNanos) / Durations.SECOND);
