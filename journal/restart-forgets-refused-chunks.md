@@ -11,8 +11,9 @@
   pool at each restart. Counting an interrupted sync as failed would cause repairs after most kills under load. A file with
   contents cannot be written on a full tmpfs.
 - **Limit.** An error that a node of an earlier release has consumed left no marker. Wait for `--wait-healthy` before an
-  upgrade. One run of the case lost data after the fix, on a shared machine and without logs, and 14 runs with logs did not.
-  The cause is unknown. Refused pages are clean, so the kernel or another program can drop them before they have moved.
+  upgrade. Refused pages are clean, so the kernel can drop them before they have moved. That probably explains two losses in
+  over 30 runs of the case after the fix. In the one with logs, six chunks had left the page cache and read as zeros. The same
+  machine evicted 9% of a clean file that no node used within five minutes, with 77 GiB free.
 - **Tests.** `WriteBackMarkersTest`, `NativeSegmentFilesTest.reportsRestoredChunksWhoseErrorThePreviousProcessReceived` and
   `rewritesCachedChunksAfterProcessEndedDuringWriteBack`, and the case.
 - **Cost.** A file on tmpfs is created and deleted for each write-back call, an estimated 20 µs. After a kill, up to 64 MiB of

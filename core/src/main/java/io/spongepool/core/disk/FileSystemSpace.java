@@ -60,9 +60,9 @@ final class FileSystemSpace {
         long sampledBytes = sample.freeBytes() + Math.min(initialOccupiedBytes, sumOccupiedBytes());
         // A rise counts only as far as recent writes, which may be both free and occupied, do not explain it.
         long recentBytes = spaceLags ? sumRecentBytes() : 0;
-        // A fall counts only beyond the writes in progress, which may be neither free nor occupied.
-        usableBytes = Math.min(
-                sampledBytes + context.writer.getCopyingBytes(), Math.max(usableBytes, sampledBytes - recentBytes));
+        // A fall counts only beyond the writes during the call, which may be neither free nor in the smaller sum.
+        long writtenBytes = context.writer.getCopyingBytes() + Math.max(0, sumOccupiedBytes() - initialOccupiedBytes);
+        usableBytes = Math.min(sampledBytes + writtenBytes, Math.max(usableBytes, sampledBytes - recentBytes));
         unlentBytes = sample.sizeBytes() / 100 * (100 - context.settings.maxUsagePercent());
     }
 

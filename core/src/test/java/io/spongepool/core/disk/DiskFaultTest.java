@@ -10,6 +10,7 @@ import io.spongepool.core.common.Durations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,43 @@ class DiskFaultTest extends StoreTestBase {
                 .containsExactlyInAnyOrderElementsOf(addresses.subList(8, 19).stream()
                         .filter(address -> !address.equals(addresses.get(12)))
                         .toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "35000"})
+    void keepsAndReportsRestoredSlotsWhoseEvictionFails(int errorDelayMillis) {
+        startStore(disk);
+        List<Long> addresses = writeSlots(8, MIB, 1);
+        disk.failures.put("writeBack", Failure.Kind.UNAVAILABLE);
+        disk.blockCalls("writeBack");
+        restartStore(addresses.subList(0, 7), disk);
+        store.free(addresses.get(4), MIB);
+
+        evictSlots(addresses.subList(2, 3), true);
+        measureMillisUntil(() -> disk.countBlockedCalls("writeBack") == 2);
+        clock.runForMillis(errorDelayMillis);
+        disk.unblockCalls("writeBack");
+        clock.runForMillis(5000);
+
+        assertThat(evictionCount).isOne();
+        assertThat(unreliableAddresses)
+                .containsExactlyInAnyOrderElementsOf(
+                        Stream.of(0, 1, 2, 3, 5, 6).map(addresses::get).toList())
+                .allMatch(store::isCached);
+    }
+
+    @Test
+    void countsWriteThatEndsDuringSampleOnceAgainstFreeSpace() {
+        disk.sizeBytes = 100 * MIB;
+        startStore(disk);
+        writeSlots(1, MIB, 1);
+        disk.blockCalls("takeSample");
+        measureMillisUntil(() -> disk.countBlockedCalls("takeSample") == 1);
+        writeSlots(9, MIB, 1);
+
+        disk.unblockCalls("takeSample");
+
+        assertThat(store.getAvailableBytes()).isEqualTo(90 * MIB);
     }
 
     @Test

@@ -61,6 +61,21 @@ class MountGuardTest {
     }
 
     @Test
+    void expectsOnlyAutomaticMountPointThatContainsDirectory() throws IOException {
+        Files.writeString(root.resolve("etc/fstab"), """
+                /dev/sda1 / ext4 defaults 0 1
+                LABEL=data1 %1$s/data/1/ xfs nofail 0 2
+                /dev/sdc %1$s/data/2 ext4 noauto 0 0
+                """.formatted(root));
+
+        assertThatThrownBy(() -> checkMounted(root.resolve("data/1/spill")))
+                .hasMessageStartingWith(root.resolve("data/1") + " is not mounted");
+        for (String path : List.of("data", "data/10/spill", "data/2/spill")) {
+            assertThat(checkMounted(root.resolve(path))).isEqualTo(checkMounted(root));
+        }
+    }
+
+    @Test
     void rejectsAutofsTrigger() {
         List<Mount> mounts = List.of(new Mount(mountPoint, "0:50", "autofs", "systemd-1"));
 
