@@ -50,10 +50,10 @@ public final class IteratorChecks {
         }
     }
 
-    /** Called at the entry of an instrumented {@code forEachRemaining}, which may bypass {@code next}. */
+    /** Called at the entry of an instrumented {@code forEachRemaining}, which may pass its action on. */
     public static <T> @Nullable Consumer<T> checkAction(Object iterator, @Nullable Consumer<T> action) {
-        return action == null
-                ? null
+        return action == null || !isPlainLambda(action)
+                ? action
                 : row -> {
                     checkIterator(iterator);
                     action.accept(row);
@@ -62,6 +62,9 @@ public final class IteratorChecks {
 
     /** The same for Scala's {@code foreach}. */
     public static <T, R> Function1<T, R> checkAction(Object iterator, Function1<T, R> action) {
+        if (!isPlainLambda(action)) {
+            return action;
+        }
         return new AbstractFunction1<T, R>() {
             @Override
             public R apply(T row) {
@@ -101,11 +104,24 @@ public final class IteratorChecks {
 
     /** Such classes are not instrumented, because the whole JVM uses them. */
     private static boolean isPlainLibraryIterator(Object iterator) {
-        String className = iterator.getClass().getName();
-        return (className.startsWith("java.") || className.startsWith("scala."))
+        return isLibraryClass(iterator.getClass())
                 && !(iterator instanceof AutoCloseable
                         || iterator instanceof BufferedIterator
                         || iterator instanceof ListIterator);
+    }
+
+    /** An iterator may cast any other action to a type of its job. */
+    private static boolean isPlainLambda(Object action) {
+        for (Class<?> type : action.getClass().getInterfaces()) {
+            if (!isLibraryClass(type)) {
+                return false;
+            }
+        }
+        return action.getClass().isSynthetic();
+    }
+
+    private static boolean isLibraryClass(Class<?> type) {
+        return type.getName().startsWith("java.") || type.getName().startsWith("scala.");
     }
 
     private static boolean tryRegister(Object iterator, FailureRecord failureRecord) {

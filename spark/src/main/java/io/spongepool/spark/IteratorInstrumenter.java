@@ -28,6 +28,9 @@ final class IteratorInstrumenter extends ClassValue<Boolean> implements ClassFil
     private static final List<String> TRAVERSING_METHODS =
             Arrays.asList("forEachRemaining(Ljava/util/function/Consumer;)V", "foreach(Lscala/Function1;)V");
 
+    private static final List<String> ACTION_METHODS =
+            Arrays.asList("java/util/function/Consumer.accept", "scala/Function1.apply");
+
     private final Instrumentation instrumentation;
 
     /** The value is whether the transformer has produced a class file, because the JVM discards its exceptions. */
@@ -120,12 +123,26 @@ final class IteratorInstrumenter extends ClassValue<Boolean> implements ClassFil
                 }
 
                 @Override
+                public void visitMethodInsn(
+                        int opcode, String owner, String callee, String calleeDescriptor, boolean isInterface) {
+                    if (TRAVERSING_METHODS.contains(name + descriptor)
+                            && ACTION_METHODS.contains(owner + "." + callee)) {
+                        emitCheck();
+                    }
+                    super.visitMethodInsn(opcode, owner, callee, calleeDescriptor, isInterface);
+                }
+
+                @Override
                 public void visitInsn(int opcode) {
                     if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
-                        super.visitVarInsn(Opcodes.ALOAD, 0);
-                        emitHookCall("checkIterator", "(Ljava/lang/Object;)V");
+                        emitCheck();
                     }
                     super.visitInsn(opcode);
+                }
+
+                private void emitCheck() {
+                    super.visitVarInsn(Opcodes.ALOAD, 0);
+                    emitHookCall("checkIterator", "(Ljava/lang/Object;)V");
                 }
 
                 private void emitHookCall(String hookName, String hookDescriptor) {
