@@ -11,3 +11,5 @@ A holder with few chunks could also count as idle.
 **Test.** `ChangedPathTest.refusesChangeUntilHeldChunksAreGone`.
 
 **Cost.** None.
+
+The same wrong count let a holder with one chunk pass as idle and accept a changed path (the case `busy-holder-counts-as-idle`).
