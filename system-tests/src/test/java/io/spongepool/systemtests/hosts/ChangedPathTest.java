@@ -73,11 +73,16 @@ class ChangedPathTest {
         cluster = LocalCluster.builder(directory)
                 .setting(0, "disk.directories", "")
                 .start();
-        node = cluster.getNode(1);
-        initialConfig = Files.readString(node.getConfigFile());
         try (SpillSession session = Tasks.openSession(cluster.getNode(0))) {
             SpillFile file = writeFile(session, 1, FILE_BYTES);
-            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("HELD_CHUNKS") > 0);
+            // HELD_CHUNKS alone also counts a chunk that is still being written, and that of a test spill.
+            await().atMost(Tasks.TIMEOUT).until(() -> cluster.getNode(0).getMetric("STAGING_BYTES") == 0);
+            for (LocalNode holder : cluster.getNodes()) {
+                if (holder.getMetric("LENT_BYTES") + holder.getMetric("HELD_DISK_BYTES") >= MIB) {
+                    node = holder;
+                }
+            }
+            initialConfig = Files.readString(node.getConfigFile());
             node.kill();
             changePaths("memory.directory");
             assertThatIOException().isThrownBy(node::start).withMessageContaining("0 sessions of running tasks");
