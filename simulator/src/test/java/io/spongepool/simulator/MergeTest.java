@@ -168,6 +168,21 @@ class MergeTest {
         }
     }
 
+    @Test
+    void keepsAtMostEightMebibytesOfReadAheadAfterReclaim() {
+        startCluster(1, 2, 1024L * MIB);
+        Merge merge = createMerge(16, 250 * MIB);
+        setHolderLimits(1024, 0);
+        queue.runFor(30 * SECOND);
+        merge.start(BLOCK_BYTES, 15 * MILLISECOND);
+        queue.runFor(10 * SECOND);
+
+        for (int second = 0; second < 120; second++) {
+            queue.runFor(SECOND);
+            assertThat(nodes.get(1).getStatus().get(Metric.READ_AHEAD_BYTES)).isLessThanOrEqualTo(8 * MIB);
+        }
+    }
+
     private void setHolderLimits(long poolMib, long lendMib) {
         for (SimulatedNode holder : nodes.subList(1, nodes.size())) {
             holder.execute(core -> {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +104,50 @@ class ReclaimerTest {
                 .as("after the lease's expiry")
                 .isZero();
         assertThat(holder.getStatus().get(Metric.RECLAIM_ELAPSED_SECONDS)).isZero();
+    }
+
+    @Test
+    void countsFreedChunksUntilTheirPagesAreReleased() {
+        fillHolder();
+
+        network.send(
+                owner,
+                "holder",
+                new PeerMessage.Delete(99, 1, LongStream.range(1, 12).boxed().toList()));
+        queue.runFor(SECOND / 100);
+        holder.execute(core -> core.getAdminService().setLendLimit(CHUNK_BYTES));
+        queue.runFor(SECOND / 100);
+
+        assertThat(holder.getStatus().get(Metric.LENT_RESIDENT_BYTES)).isEqualTo(12 * CHUNK_BYTES);
+        assertThat(holder.getStatus().summary().state()).isEqualTo(HolderState.RECLAIMING);
+        queue.runFor(2 * SECOND);
+        assertThat(holder.getStatus().get(Metric.LENT_RESIDENT_BYTES)).isEqualTo(CHUNK_BYTES);
+        assertThat(holder.getStatus().summary().state()).isEqualTo(HolderState.ACTIVE);
+    }
+
+    /** The events of seed 5041591 at 1ab9638: the disk fails for 57 s, no chunk can be repaired, and a reclaim follows. */
+    @Test
+    void finishesReclaimOfRefusedChunksThatOwnerCannotRepair() {
+        fillHolder();
+        holder.disk.failing = true;
+        runWhileRenewingLease(57);
+        holder.disk.failing = false;
+
+        holder.execute(core -> core.getAdminService().setLendLimit(0));
+        runWhileRenewingLease(120);
+
+        assertThat(holder.getStatus().get(Metric.HELD_CHUNKS))
+                .as("the chunks that the simulated failure has not corrupted")
+                .isPositive();
+        assertThat(holder.getStatus().get(Metric.LENT_RESIDENT_BYTES)).isZero();
+        assertThat(holder.getStatus().summary().state()).isEqualTo(HolderState.ACTIVE);
+    }
+
+    private void runWhileRenewingLease(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            network.send(owner, "holder", AdmissionTest.createPut(owner, 0, PutTarget.MEMORY, false));
+            queue.runFor(SECOND);
+        }
     }
 
     private void fillHolder() {

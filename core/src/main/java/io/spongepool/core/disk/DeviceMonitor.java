@@ -60,6 +60,7 @@ final class DeviceMonitor {
     // Since the last sample.
     private long completedWriteBytes;
     private long completedReadBytes;
+    private long discardedBytes;
     private boolean probed;
     private boolean delayed;
 
@@ -186,6 +187,11 @@ final class DeviceMonitor {
         completedReadBytes += write ? 0 : bytes;
     }
 
+    /** Records dirty bytes that a hole or an unlink has removed. The kernel may have written them first. */
+    void recordDiscard(int bytes) {
+        discardedBytes += bytes;
+    }
+
     void setBusy(long nowNanos, boolean newBusy) {
         totals.busyNanos += busy ? nowNanos - busyChangeNanos : 0;
         busyChangeNanos = nowNanos;
@@ -230,6 +236,7 @@ final class DeviceMonitor {
         lastCounters = counters;
         completedWriteBytes = 0;
         completedReadBytes = 0;
+        discardedBytes = 0;
         probed = false;
         delayed = false;
     }
@@ -247,10 +254,11 @@ final class DeviceMonitor {
     private void attributeTransfers(Counters counters, Counters previous, long unwrittenBytes, long intervalNanos) {
         long deviceWrittenBytes = Math.max(0, counters.writtenBytes() - previous.writtenBytes());
         long deviceReadBytes = Math.max(0, counters.readBytes() - previous.readBytes());
-        long pendingBytes = completedWriteBytes + unwrittenBytes;
+        long pendingBytes = completedWriteBytes + discardedBytes + unwrittenBytes;
         flushedBytes = Math.min(flushedBytes, pendingBytes);
         long ownBytes = Math.min(deviceWrittenBytes, pendingBytes - flushedBytes);
-        flushedBytes = probed ? flushedBytes : Math.max(0, flushedBytes + ownBytes - completedWriteBytes);
+        flushedBytes =
+                probed ? flushedBytes : Math.max(0, flushedBytes + ownBytes - completedWriteBytes - discardedBytes);
         totals.writtenBytes += probed ? deviceWrittenBytes : ownBytes;
         totals.readBytes += Math.min(deviceReadBytes, completedReadBytes);
         totals.deviceBytes += deviceWrittenBytes + deviceReadBytes;

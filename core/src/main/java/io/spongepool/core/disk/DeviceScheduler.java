@@ -324,7 +324,7 @@ final class DeviceScheduler {
         return (int) Math.max(floorBytes, Math.min(maxBytes, bytes)) & -DiskStore.BLOCK_BYTES;
     }
 
-    private long sumUnwrittenBytes() {
+    long sumUnwrittenBytes() {
         long bytes = 0;
         for (Volume volume : volumes) {
             bytes += volume.writeBack.getUnwrittenBytes();

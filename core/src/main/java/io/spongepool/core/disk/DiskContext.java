@@ -39,6 +39,9 @@ final class DiskContext {
     /** The pool memory of freed slots, which stays cached until their holes are punched. */
     long freedPoolBytes;
 
+    /** The part of {@link #freedPoolBytes} that was lent. */
+    long freedLentBytes;
+
     private final Trigger progressReport;
     private DiskStore.@Nullable Listener listener;
     private volatile Map<String, String> failureReasons = Map.of();
@@ -86,6 +89,16 @@ final class DiskContext {
             unreportedBytes -= delta;
             progressReport.request();
         }
+    }
+
+    /** A drop and a hole may both release the same pages, so the count stops at 0. */
+    void addFreedPoolBytes(Segment segment, int delta) {
+        freedPoolBytes -= segment.freedPoolBytes;
+        freedLentBytes -= segment.freedLentBytes;
+        segment.freedPoolBytes = Math.max(0, segment.freedPoolBytes + delta);
+        segment.freedLentBytes = segment.lent ? segment.freedPoolBytes : 0;
+        freedPoolBytes += segment.freedPoolBytes;
+        freedLentBytes += segment.freedLentBytes;
     }
 
     /** Tells the listener, after the pending write callbacks, of slots whose bytes may not be on any disk. */

@@ -43,7 +43,29 @@ final class ReadAhead {
     /** Requests arrive slightly out of order, so a window outlives the read of its last byte. */
     private static final long FINISHED_IDLE_NANOS = Durations.SECOND;
 
-    private record WaitingRead(int end, Runnable start) {}
+    /** A read that has waited this long goes before the unrequested parts of all windows, at the cost of a seek. */
+    private static final long MAX_READ_WAIT_NANOS = 5 * Durations.SECOND;
+    /** An overdue read loads at least this much of its window, so that short reads do not take a seek each. */
+    private static final int MIN_OVERDUE_LOAD_BYTES = 256 << 10;
+
+    /** The part of a read that lies in {@code window}. Its turn loads that part ahead of the window's earlier bytes. */
+    private record WaitingRead(Window window, Range range, long sinceNanos, Runnable onLoaded) implements Turn {
+        boolean isSubmitted() {
+            return window.submittedRanges.contains(range);
+        }
+
+        @Override
+        public Kind getKind() {
+            return Kind.READ;
+        }
+
+        @Override
+        public int submitPiece(int maxBytes, IntConsumer onComplete) {
+            int offset = window.submittedRanges.findNextGap(range.offset());
+            int length = Math.min(maxBytes, Math.max(MIN_OVERDUE_LOAD_BYTES, range.getEnd() - offset));
+            return isSubmitted() ? 0 : window.submitRange(offset, length, onComplete);
+        }
+    }
 
     private final class Window implements Turn {
         final Segment segment;
@@ -51,8 +73,7 @@ final class ReadAhead {
         final Kind kind;
         final List<WaitingRead> waitingReads = new ArrayList<>();
         final RangeSet loadedRanges = new RangeSet();
-        int submittedEnd;
-        int loadedEnd;
+        final RangeSet submittedRanges = new RangeSet();
         int unreadBytes;
         int pendingReadCount;
         boolean finished;
@@ -62,13 +83,11 @@ final class ReadAhead {
             this.segment = segment;
             this.range = range;
             this.kind = kind;
-            submittedEnd = range.offset();
-            loadedEnd = range.offset();
         }
 
         /** A load or a read that follows the release would leave pages cached that no window tracks. */
         boolean isReleasable() {
-            return loadedEnd == range.getEnd() && pendingReadCount == 0;
+            return loadedRanges.contains(range) && pendingReadCount == 0;
         }
 
         @Override
@@ -78,11 +97,19 @@ final class ReadAhead {
 
         @Override
         public int submitPiece(int maxBytes, IntConsumer onComplete) {
-            Range piece = new Range(submittedEnd, Math.min(maxBytes, range.getEnd() - submittedEnd));
+            return findOverdueRead(segment.volume.device) == null
+                    ? submitRange(submittedRanges.findNextGap(range.offset()), maxBytes, onComplete)
+                    : 0;
+        }
+
+        /** Loads at most {@code maxBytes} from {@code offset} on, up to the next byte that is already submitted. */
+        int submitRange(int offset, int maxBytes, IntConsumer onComplete) {
+            int end = Math.min(range.getEnd(), submittedRanges.findNextMember(offset));
+            Range piece = new Range(offset, Math.min(maxBytes, end - offset));
             if (piece.length() == 0 || (kind == Kind.EARLY_READ && !tryRetainRange(segment, piece, spareBytes))) {
                 return 0;
             }
-            submittedEnd = piece.getEnd();
+            submittedRanges.add(piece);
             // The waiting reads report an error in their own ranges.
             Runnable finishPiece = () -> {
                 if (kind == Kind.EARLY_READ && !retainedRangesBySegment.containsKey(segment)) {
@@ -90,13 +117,12 @@ final class ReadAhead {
                     dropper.releaseRange(segment, piece);
                 }
                 loadedRanges.add(piece);
-                loadedEnd = loadedRanges.findNextGap(range.offset());
                 lastUseNanos = scheduler.getNanos();
                 List<WaitingRead> ready = waitingReads.stream()
-                        .filter(read -> read.end() <= loadedEnd)
+                        .filter(read -> loadedRanges.contains(read.range()))
                         .toList();
-                waitingReads.removeIf(read -> read.end() <= loadedEnd);
-                ready.forEach(read -> read.start().run());
+                waitingReads.removeIf(read -> loadedRanges.contains(read.range()));
+                ready.forEach(read -> read.onLoaded().run());
                 onComplete.accept(piece.length());
             };
             if (segment.volume.loads.isStalled() || segment.liveRanges.isEmpty()) {
@@ -114,6 +140,8 @@ final class ReadAhead {
     private final PageDropper dropper;
     private final Map<Segment, NavigableMap<Integer, Window>> windowsBySegment = new LinkedHashMap<>();
     private final Map<DeviceScheduler, Queue<Window>> queuesByDevice = new LinkedHashMap<>();
+    /** Oldest first. */
+    private final Map<DeviceScheduler, Queue<WaitingRead>> waitingReadsByDevice = new LinkedHashMap<>();
     /** The offset at which idle time continues each segment that is being read. */
     private final Map<Segment, Integer> earlyOffsetsBySegment = new LinkedHashMap<>();
     /** The evicted ranges that are cached in spare memory, oldest segment first. */
@@ -164,6 +192,7 @@ final class ReadAhead {
         NavigableMap<Integer, Window> windows = windowsBySegment.computeIfAbsent(segment, unused -> new TreeMap<>());
         int end = (range.getEnd() + DiskStore.BLOCK_BYTES - 1) & -DiskStore.BLOCK_BYTES;
         Window window = null;
+        Map<Window, Range> unloadedRanges = new LinkedHashMap<>();
         for (int offset = range.offset() & -DiskStore.BLOCK_BYTES; offset < end; offset = window.range.getEnd()) {
             Map.Entry<Integer, Window> previous = windows.floorEntry(offset);
             int previousEnd = previous == null ? -1 : previous.getValue().range.getEnd();
@@ -171,7 +200,11 @@ final class ReadAhead {
                     ? previous.getValue()
                     : addWindow(segment, windows, offset, end, offset == slot.offset() || offset == previousEnd);
             window.pendingReadCount++;
-            consumeRange(window, Math.max(offset, range.offset()), Math.min(window.range.getEnd(), end));
+            Range part = new Range(offset, Math.min(window.range.getEnd(), end) - offset);
+            consumeRange(window, Math.max(offset, range.offset()), part.getEnd());
+            if (!window.loadedRanges.contains(part)) {
+                unloadedRanges.put(window, part);
+            }
         }
         if (window != null) {
             // A repeated read caches pages of a window again after finishSlot has released them.
@@ -181,11 +214,28 @@ final class ReadAhead {
         if (addedBytesSinceTrim > limitBytes / RESERVE_DIVISOR / 2) {
             trimWindows();
         }
-        if (window == null || window.loadedEnd >= end) {
+        runWhenLoaded(unloadedRanges, start);
+    }
+
+    private void runWhenLoaded(Map<Window, Range> unloadedRanges, Runnable start) {
+        if (unloadedRanges.isEmpty()) {
             start.run();
-        } else {
-            window.waitingReads.add(new WaitingRead(end, start));
+            return;
         }
+        unloadedRanges.forEach((window, range) -> {
+            WaitingRead read = new WaitingRead(window, range, scheduler.getNanos(), () -> {
+                unloadedRanges.remove(window);
+                if (unloadedRanges.isEmpty()) {
+                    start.run();
+                }
+            });
+            window.waitingReads.add(read);
+            if (!read.isSubmitted()) {
+                waitingReadsByDevice
+                        .computeIfAbsent(window.segment.volume.device, unused -> new ArrayDeque<>())
+                        .add(read);
+            }
+        });
     }
 
     void finishRead(Segment segment, Range range) {
@@ -210,15 +260,28 @@ final class ReadAhead {
         Queue<Window> queue = queuesByDevice.get(device);
         while (queue != null
                 && !queue.isEmpty()
-                && queue.element().submittedEnd == queue.element().range.getEnd()) {
+                && queue.element().submittedRanges.contains(queue.element().range)) {
             queue.remove();
         }
-        return queue != null && !queue.isEmpty();
+        return findOverdueRead(device) != null || (queue != null && !queue.isEmpty());
     }
 
     /** Requires {@link #hasQueuedWindows}. */
     Turn startTurn(DeviceScheduler device) {
-        return requireNonNull(queuesByDevice.get(device)).element();
+        Turn overdueRead = findOverdueRead(device);
+        return overdueRead != null
+                ? overdueRead
+                : requireNonNull(queuesByDevice.get(device)).element();
+    }
+
+    /** Window lengths follow the write rate and not the queue's, so the queued windows can take minutes to load. */
+    private @Nullable WaitingRead findOverdueRead(DeviceScheduler device) {
+        Queue<WaitingRead> reads = waitingReadsByDevice.get(device);
+        while (reads != null && !reads.isEmpty() && reads.element().isSubmitted()) {
+            reads.remove();
+        }
+        WaitingRead oldest = reads == null ? null : reads.peek();
+        return oldest != null && scheduler.getNanos() - oldest.sinceNanos() >= MAX_READ_WAIT_NANOS ? oldest : null;
     }
 
     /** Returns the next evicted extent of the segment that has waited longest, if it fits in the spare memory. */
@@ -249,7 +312,7 @@ final class ReadAhead {
                 // The reader of a finished window may be waiting for the next one.
                 Window next = windows.get(window.range.getEnd());
                 boolean expired = window.isReleasable()
-                        && (next == null || next.loadedEnd > next.range.offset())
+                        && (next == null || !next.loadedRanges.isEmpty())
                         && nowNanos - window.lastUseNanos > (window.finished ? FINISHED_IDLE_NANOS : idleNanos);
                 if (expired) {
                     finishWindow(window);

@@ -40,8 +40,12 @@ final class Segment {
     int slotBytes;
     /** The file system space that the file occupies. */
     int occupiedBytes;
-    /** The part of {@link #freedRanges} that was pool memory. */
+    /** The pool memory of freed slots that the kernel has not released yet. */
     int freedPoolBytes;
+    /** The part of {@link #freedPoolBytes} that was lent. */
+    int freedLentBytes;
+    /** Slots of other nodes were freed here. One stream is either all lent or all own. */
+    boolean lent;
 
     long lastAppendNanos = Durations.NEVER;
 

@@ -46,6 +46,7 @@ public final class SegmentStore implements DiskStore {
     }
 
     private final DiskContext context;
+    private final WritableDevices writableDevices;
     private final Map<Long, Pin> pinsByAddress = new HashMap<>();
     private final Set<Long> nonUrgentEvictionAddresses = new HashSet<>();
     private long lastTickNanos;
@@ -62,6 +63,7 @@ public final class SegmentStore implements DiskStore {
             RandomGenerator random,
             EventLog eventLog) {
         context = new DiskContext(settings, scheduler, random, eventLog);
+        writableDevices = new WritableDevices(context);
         directories.forEach(files -> context.volumes.add(new Volume(context, files)));
         hasSlots = !context.segmentsById.isEmpty();
     }
@@ -110,7 +112,7 @@ public final class SegmentStore implements DiskStore {
     @Override
     public long getDirectWindowBytes() {
         return isContended() && sumOverHealthyDevices(device -> device.monitor.hasForeignSyncs() ? 1 : 0) == 0
-                ? sumOverHealthyDevices(device -> 2L * device.getTurnBytes())
+                ? writableDevices.sumOverDevices(device -> 2L * device.getTurnBytes())
                 : 0;
     }
 
@@ -293,6 +295,12 @@ public final class SegmentStore implements DiskStore {
         }
     }
 
+    @Override
+    public void freeLentSlot(long address, int capacity) {
+        getSegment(DiskAddress.decode(address)).lent = true;
+        free(address, capacity);
+    }
+
     /** The slots of a missing file are kept, and reported as unreliable. */
     @Override
     public boolean restore(long address, int capacity) {
@@ -321,6 +329,11 @@ public final class SegmentStore implements DiskStore {
     }
 
     @Override
+    public long getFreedLentBytes() {
+        return context.freedLentBytes;
+    }
+
+    @Override
     public long getUnwrittenBytes() {
         return context.getUnwrittenBytes();
     }
@@ -338,7 +351,7 @@ public final class SegmentStore implements DiskStore {
     @Override
     public long getMaxUnwrittenBytes() {
         // The kernel starts to throttle midway between the limit and its half.
-        return sumOverHealthyDevices(device -> Math.min(device.getDirtyLimitBytes(), 1L << 50) / 4 * 3);
+        return writableDevices.sumOverDevices(device -> Math.min(device.getDirtyLimitBytes(), 1L << 50) / 4 * 3);
     }
 
     @Override
@@ -358,7 +371,12 @@ public final class SegmentStore implements DiskStore {
 
     @Override
     public long getWriteBytesPerSecond() {
-        return Math.max(1, sumOverHealthyDevices(DeviceScheduler::getWriteBytesPerSecond));
+        return Math.max(1, writableDevices.sumOverDevices(DeviceScheduler::getWriteBytesPerSecond));
+    }
+
+    @Override
+    public long getWritableBytesIn(long nanos) {
+        return writableDevices.getBytesIn(nanos);
     }
 
     @Override

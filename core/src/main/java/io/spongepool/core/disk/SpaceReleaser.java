@@ -3,11 +3,14 @@ package io.spongepool.core.disk;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.SegmentFiles.Range;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Returns the freed ranges of one directory to the file system, beside the device's transfers. */
@@ -22,8 +25,10 @@ final class SpaceReleaser {
     private final Volume volume;
     private final Set<Segment> segmentsWithFreedRanges = new LinkedHashSet<>();
     private final Set<Segment> dueSegments = new LinkedHashSet<>();
-    private final Set<Segment> runningSegments = new HashSet<>();
-    private boolean unlinkScheduled;
+    private final Map<Segment, RangeSet> runningRangesBySegment = new LinkedHashMap<>();
+    private final Set<Segment> droppingSegments = new HashSet<>();
+    private boolean releaseScheduled;
+    private boolean punchingDirtySlots;
     private boolean failing;
 
     SpaceReleaser(DiskContext context, Volume volume) {
@@ -46,24 +51,32 @@ final class SpaceReleaser {
         segment.removeUnconfirmedRange(range);
         int poolBytes = segment.pooledRanges.contains(range) ? range.length() : 0;
         segment.pooledRanges.remove(range);
-        segment.freedPoolBytes += poolBytes;
-        context.freedPoolBytes += poolBytes;
+        context.addFreedPoolBytes(segment, poolBytes);
         segment.inactiveRanges.remove(range);
         segment.freedRanges.add(range);
         segment.hasCachedFreedRanges = true;
         addSegment(segment);
-        if (segment.liveRanges.isEmpty() && !unlinkScheduled) {
-            unlinkScheduled = true;
+        if (segment.liveRanges.isEmpty()) {
+            // An unlink writes nothing.
+            volume.writeBack.finishFreedSlots(segment, segment.freedRanges);
+        }
+        if ((segment.liveRanges.isEmpty() || isAboveWriteBackThreshold()) && !releaseScheduled) {
+            releaseScheduled = true;
             context.scheduler.schedule(UNLINK_DELAY_NANOS, () -> {
-                unlinkScheduled = false;
-                releaseSpace(false);
+                releaseScheduled = false;
+                releaseSpace(isAboveWriteBackThreshold() && volume.isHealthy() && !failing);
             });
         }
     }
 
+    /** Freed dirty slots take release budget, so writers would then wait for the next pass. */
+    private boolean isAboveWriteBackThreshold() {
+        return context.getUnwrittenBytes() > context.writeBackThresholdBytes;
+    }
+
     /** Returns whether freed space is about to return to the file system. */
     boolean isMakingProgress() {
-        return !failing && (!segmentsWithFreedRanges.isEmpty() || !runningSegments.isEmpty());
+        return !failing && (!segmentsWithFreedRanges.isEmpty() || !runningRangesBySegment.isEmpty());
     }
 
     /** Deletes the empty segments and, with {@code punchHoles}, frees the ranges in the others. */
@@ -83,7 +96,10 @@ final class SpaceReleaser {
                 dropFreedPages(segment);
             }
         }
-        if (!failed) {
+        if (failed) {
+            // These calls may hang.
+            runningRangesBySegment.keySet().forEach(this::dropFreedPages);
+        } else {
             releaseSpace(true);
         }
     }
@@ -96,12 +112,13 @@ final class SpaceReleaser {
     /** Returns the memory of freed slots while the disk cannot return their space. */
     private void dropFreedPages(Segment segment) {
         int poolBytes = segment.freedPoolBytes;
-        if (poolBytes == 0 && !segment.hasCachedFreedRanges) {
+        if ((poolBytes == 0 && !segment.hasCachedFreedRanges) || !droppingSegments.add(segment)) {
             return;
         }
         segment.hasCachedFreedRanges = false;
-        segment.freedPoolBytes = 0;
-        List<Range> ranges = segment.freedRanges.listRanges();
+        List<Range> ranges = new ArrayList<>(segment.freedRanges.listRanges());
+        ranges.addAll(Objects.requireNonNullElseGet(runningRangesBySegment.get(segment), RangeSet::new)
+                .listRanges());
         volume.drops.<Map<Range, Integer>>runCall(
                 callback -> volume.files.drop(segment.id, ranges, callback),
                 Callback.of(
@@ -111,42 +128,83 @@ final class SpaceReleaser {
                                     poolBytes,
                                     residentBytesByRange.values().stream().reduce(0, Integer::sum));
                             segment.hasCachedFreedRanges |= !residentBytesByRange.isEmpty();
-                            segment.freedPoolBytes += residentBytes;
-                            context.freedPoolBytes -= poolBytes - residentBytes;
+                            finishDrop(segment, poolBytes - residentBytes);
                         },
-                        failure -> context.freedPoolBytes -= poolBytes));
+                        failure -> finishDrop(segment, poolBytes)));
+    }
+
+    private void finishDrop(Segment segment, int releasedBytes) {
+        droppingSegments.remove(segment);
+        context.addFreedPoolBytes(segment, -releasedBytes);
     }
 
     private void startCalls() {
         Iterator<Segment> segments = dueSegments.iterator();
-        while (segments.hasNext() && runningSegments.size() < MAX_CALL_COUNT) {
+        while (segments.hasNext() && runningRangesBySegment.size() < MAX_CALL_COUNT) {
             Segment segment = segments.next();
-            if (!runningSegments.contains(segment)) {
+            if (runningRangesBySegment.containsKey(segment)) {
+                continue;
+            }
+            List<Range> dirtySlots =
+                    segment.liveRanges.isEmpty() ? List.of() : volume.writeBack.listFreedSlots(segment);
+            if (dirtySlots.isEmpty() || !punchingDirtySlots) {
                 segments.remove();
                 segmentsWithFreedRanges.remove(segment);
-                startCall(segment);
+                startCall(segment, dirtySlots);
             }
         }
     }
 
-    private void startCall(Segment segment) {
+    /**
+     * Most file systems write a dirty range before they punch it, and meanwhile block the file's reads and writes. So one
+     * call at a time has {@code dirtySlots}, and only as many as the device writes in a turn.
+     */
+    private RangeSet takeFreedRanges(Segment segment, List<Range> dirtySlots) {
+        int end = Integer.MAX_VALUE;
+        int dirtyBytes = 0;
+        for (Range slot : dirtySlots) {
+            if (dirtyBytes >= volume.device.getTurnBytes()) {
+                end = slot.offset();
+                break;
+            }
+            dirtyBytes += slot.length();
+        }
+        RangeSet ranges = new RangeSet();
+        ranges.addIntersection(new Range(0, end), segment.freedRanges);
+        segment.freedRanges.remove(new Range(0, end));
+        return ranges;
+    }
+
+    private void startCall(Segment segment, List<Range> dirtySlots) {
         boolean empty = segment.liveRanges.isEmpty();
-        int bytes = segment.freedRanges.getByteCount();
-        if (!empty && (bytes == 0 || !canPunch(segment))) {
-            if (bytes > 0 && segment.located) {
+        if (!empty && (segment.freedRanges.isEmpty() || !canPunch(segment))) {
+            if (!segment.freedRanges.isEmpty() && segment.located) {
                 addSegment(segment);
+            }
+            if (!canPunch(segment)) {
+                volume.writeBack.queueFreedSlots(segment);
             }
             return;
         }
-        List<Range> ranges = segment.freedRanges.takeRanges();
-        int poolBytes = segment.freedPoolBytes;
-        segment.freedPoolBytes = 0;
-        segment.hasCachedFreedRanges = false;
-        runningSegments.add(segment);
+        RangeSet ranges = takeFreedRanges(segment, dirtySlots);
+        int bytes = ranges.getByteCount();
+        int poolBytes = Math.max(0, segment.freedPoolBytes - segment.freedRanges.getByteCount());
+        boolean partial = !segment.freedRanges.isEmpty();
+        segment.hasCachedFreedRanges = partial;
+        if (partial) {
+            addSegment(segment);
+        }
+        runningRangesBySegment.put(segment, ranges);
+        punchingDirtySlots |= !dirtySlots.isEmpty();
         Callback<Boolean> callback = Callback.of(
                 unused -> {
                     failing = false;
-                    context.freedPoolBytes -= poolBytes;
+                    punchingDirtySlots &= dirtySlots.isEmpty();
+                    context.addFreedPoolBytes(segment, -poolBytes);
+                    volume.writeBack.finishFreedSlots(segment, ranges);
+                    if (partial && segmentsWithFreedRanges.contains(segment)) {
+                        dueSegments.add(segment);
+                    }
                     segment.addOccupiedBytes(empty ? -segment.occupiedBytes : -bytes);
                     if (empty && segment.volume.equals(volume)) {
                         removeSegment(segment);
@@ -162,9 +220,10 @@ final class SpaceReleaser {
                                 "Cannot return freed space in " + volume.files.getName() + ": " + failure.message());
                     }
                     failing = true;
-                    segment.freedPoolBytes += poolBytes;
+                    punchingDirtySlots &= dirtySlots.isEmpty();
+                    volume.writeBack.queueFreedSlots(segment);
                     segment.hasCachedFreedRanges = true;
-                    ranges.forEach(segment.freedRanges::add);
+                    ranges.listRanges().forEach(segment.freedRanges::add);
                     segment.volume.releaser.addSegment(segment);
                     finishCall(segment);
                 });
@@ -172,12 +231,12 @@ final class SpaceReleaser {
             context.writer.forgetSegment(segment);
             volume.files.unlink(segment.id, callback);
         } else {
-            volume.files.punch(segment.id, ranges, callback);
+            volume.files.punch(segment.id, ranges.listRanges(), callback);
         }
     }
 
     private void finishCall(Segment segment) {
-        runningSegments.remove(segment);
+        runningRangesBySegment.remove(segment);
         startCalls();
         context.writer.resumeWrites();
     }

@@ -1,10 +1,13 @@
 package io.spongepool.core.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.port.SegmentFiles.Range;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +29,7 @@ final class WriteBackQueue {
     private static final class DirtySlot {
         final Range range;
         final long sinceNanos;
+        boolean freed;
 
         @Nullable
         Consumer<Boolean> waiter;
@@ -48,6 +52,12 @@ final class WriteBackQueue {
 
         DirtySegment(Segment segment) {
             this.segment = segment;
+        }
+
+        void queueSlot(DirtySlot slot) {
+            if (queuedSlots.put(slot.range.offset(), slot) == null) {
+                queuedBytes += slot.range.length();
+            }
         }
 
         void dequeueSlot(DirtySlot slot) {
@@ -103,7 +113,7 @@ final class WriteBackQueue {
         this.volume = volume;
     }
 
-    /** Includes the slots that are being copied to the page cache. */
+    /** Includes the slots that are being copied to the page cache, and freed ones whose pages are still dirty. */
     long getUnwrittenBytes() {
         return unwrittenBytes;
     }
@@ -118,20 +128,53 @@ final class WriteBackQueue {
         DirtySegment dirty = dirtySegments.computeIfAbsent(segment, DirtySegment::new);
         DirtySlot slot = new DirtySlot(range, context.getNanos());
         dirty.slots.put(range.offset(), slot);
-        dirty.queuedSlots.put(range.offset(), slot);
-        dirty.queuedBytes += range.length();
+        dirty.queueSlot(slot);
         if (context.getUnwrittenBytes() > context.writeBackThresholdBytes || volume.device.hasEarlyWrites()) {
             volume.device.requestDispatch();
         }
     }
 
-    /** Forgets a freed slot, which need not be written. */
+    /** A freed slot need not be written, but counts as unwritten until {@link #finishFreedSlots}. */
     void removeSlot(Segment segment, Range range) {
         DirtySegment dirty = dirtySegments.get(segment);
         DirtySlot slot = dirty == null ? null : dirty.slots.get(range.offset());
         if (dirty != null && slot != null) {
-            finishSlot(dirty, slot, false);
+            slot.freed = true;
+            dirty.dequeueSlot(slot);
+            notifyWaiter(slot, false);
         }
+    }
+
+    /** Returns the dirty slots within {@link Segment#freedRanges}, in ascending order. */
+    List<Range> listFreedSlots(Segment segment) {
+        return findFreedSlots(segment).stream()
+                .map(slot -> slot.range)
+                .filter(segment.freedRanges::contains)
+                .sorted(Comparator.comparingInt(Range::offset))
+                .toList();
+    }
+
+    /** Stops counting the freed slots within {@code releasedRanges}, whose pages the kernel has discarded. */
+    void finishFreedSlots(Segment segment, RangeSet releasedRanges) {
+        for (DirtySlot slot : findFreedSlots(segment)) {
+            if (releasedRanges.contains(slot.range)) {
+                volume.device.monitor.recordDiscard(slot.range.length());
+                finishSlot(requireNonNull(dirtySegments.get(segment)), slot, false);
+            }
+        }
+    }
+
+    /** Has the freed slots of {@code segment} written, because no hole can discard their pages. */
+    void queueFreedSlots(Segment segment) {
+        findFreedSlots(segment)
+                .forEach(slot -> requireNonNull(dirtySegments.get(segment)).queueSlot(slot));
+    }
+
+    private List<DirtySlot> findFreedSlots(Segment segment) {
+        DirtySegment dirty = dirtySegments.get(segment);
+        return dirty == null
+                ? List.of()
+                : dirty.slots.values().stream().filter(slot -> slot.freed).toList();
     }
 
     /** Has a slot written. {@code waiter} learns in a later task whether it is on the device. */
@@ -192,8 +235,10 @@ final class WriteBackQueue {
         Set<Long> addresses = new LinkedHashSet<>();
         for (DirtySegment dirty : List.copyOf(dirtySegments.values())) {
             for (DirtySlot slot : List.copyOf(dirty.slots.values())) {
-                dirty.segment.addUntrackedRange(slot.range);
-                addresses.add(dirty.segment.getAddress(slot.range));
+                if (!slot.freed) {
+                    dirty.segment.addUntrackedRange(slot.range);
+                    addresses.add(dirty.segment.getAddress(slot.range));
+                }
                 finishSlot(dirty, slot, false);
             }
         }
@@ -298,7 +343,12 @@ final class WriteBackQueue {
         if (written && dirty.segment.pooledRanges.contains(slot.range)) {
             dirty.segment.inactiveRanges.add(slot.range);
         }
+        notifyWaiter(slot, written);
+    }
+
+    private void notifyWaiter(DirtySlot slot, boolean written) {
         Consumer<Boolean> waiter = slot.waiter;
+        slot.waiter = null;
         if (waiter != null) {
             context.scheduler.schedule(0, () -> waiter.accept(written));
         }

@@ -72,7 +72,9 @@ final class CleanCopyHolder {
     /** Stores the copy of {@code put} if it fits in {@code freeBytes}. */
     void storeCopy(PeerMessage.Put put, long freeBytes, Consumer<PeerMessage.PutResult> respond) {
         int length = put.data().length();
-        if (length > Math.min(freeBytes, store.getMaxSlotBytes()) || findCopy(put.ownerId(), put.sequence()) != null) {
+        if (length > store.getMaxSlotBytes()
+                || store.getMemoryBytes(length) > freeBytes
+                || findCopy(put.ownerId(), put.sequence()) != null) {
             put.release();
             respond.accept(PeerMessage.PutResult.FULL);
             return;
@@ -80,7 +82,7 @@ final class CleanCopyHolder {
         Copy copy = new Copy(renewOwner(put.ownerId(), put.leaseMillis()).copies, put);
         copy.ownerCopies.put(copy.sequence, copy);
         copies.add(copy);
-        usedBytes.add(length);
+        usedBytes.add(store.getMemoryBytes(length));
         context.metadata.chargeHeldChunks(1);
         store.write(
                 put.data(),
@@ -179,7 +181,7 @@ final class CleanCopyHolder {
     private void freeCopy(Copy copy) {
         if (copies.remove(copy)) {
             copy.ownerCopies.remove(copy.sequence);
-            usedBytes.subtract(copy.length);
+            usedBytes.subtract(store.getMemoryBytes(copy.length));
             context.metadata.chargeHeldChunks(-1);
             if (copy.address != UNWRITTEN) {
                 store.free(copy.address);

@@ -173,7 +173,7 @@ final class HeldCopyStore {
 
     private void freeSlot(HeldCopy copy) {
         memory.removeSlot(copy.address);
-        disk.free(copy.address, copy.getSlotBytes());
+        disk.freeLentSlot(copy.address, copy.getSlotBytes());
         chargeCopy(copy, -1);
     }
 

@@ -18,6 +18,9 @@ import java.util.List;
 public final class Reclaimer {
     private static final int MOVE_WINDOW = 64;
     private static final long DEADLINE_SECONDS = 120;
+    /** The read-ahead that may stay cached after a reclaim. It lets a few sequential readers overlap their loads. */
+    private static final long MAX_RECLAIMED_READ_AHEAD_BYTES = 8 << 20;
+
     private static final long REPEAT_INTERVAL_NANOS = Durations.SECOND;
 
     private final NodeContext context;
@@ -83,7 +86,9 @@ public final class Reclaimer {
 
     public HolderState getState() {
         if (draining) {
-            return leases.countCopies() == 0 && getUnreturnedBytes() == 0 ? HolderState.DRAINED : HolderState.DRAINING;
+            return leases.countCopies() == 0 && capacity.getLentMemory().getUsedBytes() == 0
+                    ? HolderState.DRAINED
+                    : HolderState.DRAINING;
         }
         return getRemainingBytes() > 0 ? HolderState.RECLAIMING : HolderState.ACTIVE;
     }
@@ -148,24 +153,24 @@ public final class Reclaimer {
 
     /**
      * Bounds the read-ahead while a command or other processes have reclaimed the memory. A full lender's pool limit
-     * always varies a little, so only a fall by half, and by more than the bound, counts. See journal/wide-merges.md.
+     * always varies a little, so only a fall by half, and by more than the read buffer, counts. See journal/wide-merges.md.
      */
     private void applyReadAheadLimit() {
         long poolLimitBytes = capacity.getPoolLimitBytes();
-        long boundBytes = context.settings.getReadBufferBytes();
+        long bufferBytes = context.settings.getReadBufferBytes();
         boolean holdsCopies = capacity.getLentBytes() + store.diskBytes.get() > 0;
         maxPoolLimitBytes = holdsCopies ? Math.max(maxPoolLimitBytes, poolLimitBytes) : poolLimitBytes;
         boolean reclaimed = draining
                 || lendLimitBytes <= poolLimitBytes
-                || maxPoolLimitBytes - poolLimitBytes > Math.max(poolLimitBytes, boundBytes);
-        context.environment.disk().setReadAheadLimit(reclaimed ? boundBytes : Long.MAX_VALUE);
+                || maxPoolLimitBytes - poolLimitBytes > Math.max(poolLimitBytes, bufferBytes);
+        context.environment
+                .disk()
+                .setReadAheadLimit(reclaimed ? Math.min(bufferBytes, MAX_RECLAIMED_READ_AHEAD_BYTES) : Long.MAX_VALUE);
     }
 
     /** Evicted pages stay cached if the disk has refused them, or until the kernel has dropped their large page. */
     private boolean hasUndroppedExcess() {
-        return capacity.getLentMemory().getUsedBytes()
-                        + context.environment.disk().getUndroppedBytes()
-                > getAdmissionLimitBytes();
+        return getCachedBytes() + context.environment.disk().getUndroppedBytes() > getAdmissionLimitBytes();
     }
 
     private long getMemoryLimitBytes() {
@@ -181,11 +186,17 @@ public final class Reclaimer {
         long cachedBytes = reclaimStartNanos == Durations.NEVER
                 ? 0
                 : context.environment.disk().getDroppableBytes();
-        return Math.max(0, capacity.getLentMemory().getUsedBytes() + cachedBytes - getAdmissionLimitBytes());
+        return Math.max(0, getCachedBytes() + cachedBytes - getAdmissionLimitBytes());
     }
 
     private long getUnreturnedBytes() {
-        return Math.max(0, capacity.getLentMemory().getUsedBytes() - getAdmissionLimitBytes());
+        return Math.max(0, getCachedBytes() - getAdmissionLimitBytes());
+    }
+
+    /** The pages of a freed chunk stay cached until its hole is punched. */
+    private long getCachedBytes() {
+        return capacity.getLentMemory().getUsedBytes()
+                + context.environment.disk().getFreedLentBytes();
     }
 
     /** An owner that restarts must be able to connect to the holders of its chunks. */

@@ -230,7 +230,8 @@ public final class Capacity {
         context.metrics.set(Metric.LOCAL_MEMORY_BYTES, localMemory.getUsedBytes());
         context.metrics.set(Metric.LENT_BYTES, getLentBytes());
         context.metrics.set(Metric.CLEAN_COPY_BYTES, cleanCopyBytes.get());
-        context.metrics.set(Metric.LENT_RESIDENT_BYTES, getLentBytes() + disk.getUndroppedBytes());
+        context.metrics.set(
+                Metric.LENT_RESIDENT_BYTES, getLentBytes() + disk.getUndroppedBytes() + disk.getFreedLentBytes());
         context.metrics.set(Metric.DISK_AVAILABLE_BYTES, getDiskFreeBytes());
         context.metrics.set(Metric.DISK_LENDABLE_BYTES, getLendableDiskBytes());
         context.metrics.set(Metric.DISK_WRITE_BYTES_PER_SECOND, disk.getWriteBytesPerSecond());

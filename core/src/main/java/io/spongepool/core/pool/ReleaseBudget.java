@@ -85,7 +85,7 @@ final class ReleaseBudget {
     }
 
     private long getBackingBytes() {
-        return Durations.getBytesIn(Math.min(getBackingNanos(), maxWriteBackNanos), disk.getWriteBytesPerSecond());
+        return disk.getWritableBytesIn(Math.min(getBackingNanos(), maxWriteBackNanos));
     }
 
     private long getBackingNanos() {

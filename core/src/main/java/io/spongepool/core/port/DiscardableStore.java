@@ -11,6 +11,9 @@ public interface DiscardableStore {
     /** Returns the largest slot, or 0 if the kernel has no such memory. */
     int getMaxSlotBytes();
 
+    /** Returns the memory that a slot with {@code length} bytes takes. */
+    int getMemoryBytes(int length);
+
     /** Allocates a slot and copies {@code data} to it. The result is the address. */
     void write(Payload data, Callback<Long> callback);
 

@@ -86,6 +86,12 @@ public interface DiskStore extends ChunkStore {
     /** Returns the pool memory that freed slots still occupy. Holes are punched in batches, once a second. */
     long getFreedPoolBytes();
 
+    /** Like {@link #free}, for a slot of another node. */
+    void freeLentSlot(long address, int capacity);
+
+    /** Returns the part of {@link #getFreedPoolBytes} that {@link #freeLentSlot} has freed. */
+    long getFreedLentBytes();
+
     /** Returns an upper bound on the bytes that are only in memory. It reflects a write as soon as that call returns. */
     long getUnwrittenBytes();
 
@@ -101,8 +107,11 @@ public interface DiskStore extends ChunkStore {
     /** Returns the part of {@link #getAvailableBytes} that other nodes' chunks may take. */
     long getLendableBytes();
 
-    /** Returns the positive rate that the healthy directories together sustain beside other jobs. */
+    /** Returns the positive rate that the disks which take new slots together sustain beside other jobs. */
     long getWriteBytesPerSecond();
+
+    /** Returns the unwritten bytes that the disks write within {@code nanos}, given the room on each. */
+    long getWritableBytesIn(long nanos);
 
     /** Returns the number of directories that are skipped after an I/O error. */
     int countFailedDirectories();

@@ -69,6 +69,9 @@ public final class ScriptedFiles implements SegmentFiles {
     /** Each unlink waits for a request to the device. */
     boolean discards;
 
+    /** A punch first writes the dirty pages of its ranges, as on XFS. */
+    boolean writesBeforePunch;
+
     boolean spaceLags;
     boolean steadyProbes;
     boolean listable = true;
@@ -114,6 +117,10 @@ public final class ScriptedFiles implements SegmentFiles {
 
     public long getCachedBytes() {
         return cachedRanges.values().stream().mapToLong(RangeSet::getByteCount).sum();
+    }
+
+    long getDirtyBytes() {
+        return dirtyRanges.values().stream().mapToLong(RangeSet::getByteCount).sum();
     }
 
     long getTransferredBytes(boolean write) {
@@ -343,7 +350,19 @@ public final class ScriptedFiles implements SegmentFiles {
 
     @Override
     public void punch(long segmentId, List<Range> ranges, Callback<Boolean> callback) {
+        RangeSet writtenRanges = new RangeSet();
+        ranges.forEach(range -> writtenRanges.addIntersection(range, getRanges(dirtyRanges, segmentId)));
+        if (writesBeforePunch && !writtenRanges.isEmpty()) {
+            Range extent = new Range(writtenRanges.findNextMember(0), writtenRanges.getByteCount());
+            transferRange(true, segmentId, extent, () -> finishPunch(segmentId, ranges, callback));
+        } else {
+            finishPunch(segmentId, ranges, callback);
+        }
+    }
+
+    private void finishPunch(long segmentId, List<Range> ranges, Callback<Boolean> callback) {
         runCall("punch", callback, () -> {
+            ranges.forEach(getRanges(dirtyRanges, segmentId)::remove);
             ranges.forEach(getRanges(cachedRanges, segmentId)::remove);
             ranges.stream()
                     .filter(range -> range.offset() < segmentLengths.getOrDefault(segmentId, 0))

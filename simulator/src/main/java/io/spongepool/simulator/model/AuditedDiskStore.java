@@ -117,6 +117,17 @@ final class AuditedDiskStore implements DiskStore {
 
     @Override
     public void free(long address, int capacity) {
+        auditFree(address, capacity);
+        store.free(address, capacity);
+    }
+
+    @Override
+    public void freeLentSlot(long address, int capacity) {
+        auditFree(address, capacity);
+        store.freeLentSlot(address, capacity);
+    }
+
+    private void auditFree(long address, int capacity) {
         Violation.check(
                 DiskAddress.decode(address).length() == capacity,
                 "Accounting: slot {0} is freed with another capacity",
@@ -128,7 +139,6 @@ final class AuditedDiskStore implements DiskStore {
         setLent(address, false);
         evictedAddresses.remove(address);
         urgentAddresses.remove(address);
-        store.free(address, capacity);
     }
 
     private void setLent(long address, boolean lent) {
@@ -185,6 +195,16 @@ final class AuditedDiskStore implements DiskStore {
     @Override
     public long getFreedPoolBytes() {
         return store.getFreedPoolBytes();
+    }
+
+    @Override
+    public long getFreedLentBytes() {
+        return store.getFreedLentBytes();
+    }
+
+    @Override
+    public long getWritableBytesIn(long nanos) {
+        return store.getWritableBytesIn(nanos);
     }
 
     @Override

@@ -28,6 +28,11 @@ public final class SimulatedCleanCopies extends SlotStore implements Discardable
     }
 
     @Override
+    public int getMemoryBytes(int length) {
+        return length;
+    }
+
+    @Override
     public void write(Payload data, Callback<Long> callback) {
         Content content = SimulatedProcess.consumeContent(data);
         long address = allocateSlot(content, content.length());

@@ -1,5 +1,7 @@
 package io.spongepool.node.storage.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.api.Callback;
@@ -14,10 +16,9 @@ import io.spongepool.node.storage.payload.PayloadWorkers;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.util.Deque;
-import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
@@ -35,9 +36,9 @@ public final class LazyFreeStore implements DiscardableStore {
     private final Executor workers;
     private final Executor core;
     private final PinTable pins = new PinTable(this::releaseSlot);
-    private final List<MemoryMapping> arenas = new CopyOnWriteArrayList<>();
-    private final Deque<Long> freeAddresses = new ConcurrentLinkedDeque<>();
-    private long endAddress;
+    private final Map<Integer, MemoryMapping> arenasByIndex = new ConcurrentHashMap<>();
+    /** Guarded by this store, like the changes of {@link #arenasByIndex}. */
+    private final BitSet usedSlots = new BitSet();
 
     /** Keeps the compiler from removing the reads of {@link #activate}. */
     @SuppressWarnings("UnusedVariable")
@@ -60,6 +61,13 @@ public final class LazyFreeStore implements DiscardableStore {
     @Override
     public int getMaxSlotBytes() {
         return supported ? slotBytes : 0;
+    }
+
+    /** Whole pages, and the page table entries of the whole slot. */
+    @Override
+    public int getMemoryBytes(int length) {
+        int pageBytes = MemoryMapping.PAGE_BYTES;
+        return ((length + pageBytes - 1) & -pageBytes) + slotBytes / pageBytes * Long.BYTES;
     }
 
     @Override
@@ -109,13 +117,17 @@ public final class LazyFreeStore implements DiscardableStore {
 
     @Override
     public boolean isResident(long address, int length) {
-        return arenas.get((int) (address / ARENA_BYTES)).isResident((int) (address % ARENA_BYTES), length);
+        return getArena(address).isResident((int) (address % ARENA_BYTES), length);
     }
 
     /** Reading a page sets its accessed bit and leaves it discardable. */
     @Override
     public void activate(long address, int length) {
-        workers.execute(() -> lastActivationIntact = hasNoZeroBlock(getSlot(address), 0, length));
+        pins.pinSlot(address);
+        workers.execute(() -> {
+            lastActivationIntact = hasNoZeroBlock(getSlot(address), 0, length);
+            pins.unpinSlot(address);
+        });
     }
 
     @Override
@@ -137,32 +149,50 @@ public final class LazyFreeStore implements DiscardableStore {
         return true;
     }
 
-    private long allocateSlot() throws IOException {
-        Long address = freeAddresses.pollFirst();
-        if (address != null) {
-            return address;
-        }
-        if (endAddress == (long) arenas.size() * ARENA_BYTES) {
+    /** Takes the lowest free slot, so that the higher arenas become empty. */
+    private synchronized long allocateSlot() throws IOException {
+        int slotIndex = usedSlots.nextClearBit(0);
+        long address = (long) slotIndex * slotBytes;
+        if (!arenasByIndex.containsKey(getArenaIndex(address))) {
             MemoryMapping arena = MemoryMapping.mapAnonymous(ARENA_BYTES, MemoryMapping.PAGE_BYTES);
             arena.adviseRange(0, ARENA_BYTES, MemoryMapping.Advice.DONTDUMP);
             // Filling a huge page would make its other slots unreclaimable again.
             arena.adviseRange(0, ARENA_BYTES, MemoryMapping.Advice.NOHUGEPAGE);
-            arenas.add(arena);
+            arenasByIndex.put(getArenaIndex(address), arena);
         }
-        endAddress += slotBytes;
-        return endAddress - slotBytes;
+        usedSlots.set(slotIndex);
+        return address;
     }
 
+    /** Only an unmapping frees the page tables, which the kernel cannot reclaim. */
     private void releaseSlot(long address, int capacity) {
         adviseSlot(address, capacity, MemoryMapping.Advice.DONTNEED);
-        freeAddresses.addFirst(address);
+        MemoryMapping arena;
+        synchronized (this) {
+            usedSlots.clear((int) (address / slotBytes));
+            int slotCount = ARENA_BYTES / slotBytes;
+            int firstSlotIndex = getArenaIndex(address) * slotCount;
+            if (!usedSlots.get(firstSlotIndex, firstSlotIndex + slotCount).isEmpty()) {
+                return;
+            }
+            arena = requireNonNull(arenasByIndex.remove(getArenaIndex(address)));
+        }
+        arena.close();
+    }
+
+    private static int getArenaIndex(long address) {
+        return (int) (address / ARENA_BYTES);
+    }
+
+    private MemoryMapping getArena(long address) {
+        return requireNonNull(arenasByIndex.get(getArenaIndex(address)));
     }
 
     private ByteBuffer getSlot(long address) {
-        return arenas.get((int) (address / ARENA_BYTES)).slice((int) (address % ARENA_BYTES), slotBytes);
+        return getArena(address).slice((int) (address % ARENA_BYTES), slotBytes);
     }
 
     boolean adviseSlot(long address, int length, MemoryMapping.Advice advice) {
-        return arenas.get((int) (address / ARENA_BYTES)).adviseRange((int) (address % ARENA_BYTES), length, advice);
+        return getArena(address).adviseRange((int) (address % ARENA_BYTES), length, advice);
     }
 }

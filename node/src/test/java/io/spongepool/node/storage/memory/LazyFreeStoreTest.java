@@ -4,12 +4,18 @@ import static io.spongepool.node.storage.StoreDriver.KIB;
 import static io.spongepool.node.storage.StoreDriver.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
 
 import io.spongepool.core.api.Payload;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.storage.StoreDriver;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +56,30 @@ class LazyFreeStoreTest {
         assertThat(readRange(address, 0, 64 * KIB)).isEqualTo(Arrays.copyOf(bytes, 64 * KIB));
         assertThatThrownBy(() -> readRange(address, 0, 64 * KIB + 1)).hasMessageContaining("kernel has taken");
         assertThatThrownBy(() -> readRange(address, 128 * KIB - 1, KIB)).hasMessageContaining("kernel has taken");
+    }
+
+    @Test
+    void countsAndReturnsPagesAndPageTablesOfSmallSlots() throws IOException {
+        long initialBytes = readPageTableBytes();
+        byte[] bytes = StoreDriver.createBytes(300, 1);
+        long[] addresses =
+                LongStream.generate(() -> writeBytes(bytes)).limit(8192).toArray();
+        long slotPageTableBytes = (readPageTableBytes() - initialBytes) / addresses.length;
+
+        assertThat((long) store.getMemoryBytes(bytes.length))
+                .isCloseTo(MemoryMapping.PAGE_BYTES + slotPageTableBytes, withinPercentage(5));
+
+        driver.core.execute(() -> LongStream.of(addresses).forEach(store::free));
+        await().atMost(Duration.ofSeconds(30)).until(() -> readPageTableBytes() < initialBytes + 2 * MIB);
+        assertThat(readRange(writeBytes(bytes), 0, bytes.length)).isEqualTo(bytes);
+    }
+
+    private static long readPageTableBytes() throws IOException {
+        String line = Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(candidate -> candidate.startsWith("VmPTE:"))
+                .findFirst()
+                .orElseThrow();
+        return Long.parseLong(line.replaceAll("\\D", "")) * KIB;
     }
 
     private long writeBytes(byte[] bytes) {
