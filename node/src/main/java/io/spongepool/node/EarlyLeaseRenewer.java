@@ -34,11 +34,20 @@ final class EarlyLeaseRenewer implements AutoCloseable {
             PeerMessage renewal =
                     new PeerMessage.Renew(REQUEST_ID, summary.getStarted().ownerId(), leaseMillis, 1, 0, 0);
             var unused = timer.scheduleWithFixedDelay(
-                    () -> addresses.forEach(address -> network.send(address, renewal)),
+                    () -> addresses.forEach(address -> sendRenewal(network, address, renewal)),
                     0,
                     INTERVAL_MILLIS,
                     TimeUnit.MILLISECONDS);
         });
+    }
+
+    /** An exception would cancel the timer silently, and let all leases expire. */
+    private static void sendRenewal(Network network, String address, PeerMessage renewal) {
+        try {
+            network.send(address, renewal);
+        } catch (RuntimeException | Error e) {
+            LOG.warn("Cannot renew the lease on {}; retrying in {} ms", address, INTERVAL_MILLIS, e);
+        }
     }
 
     @Override

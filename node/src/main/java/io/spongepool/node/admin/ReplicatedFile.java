@@ -1,8 +1,10 @@
 package io.spongepool.node.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,10 +18,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +42,15 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
     private static final int READ_TIMEOUT_SECONDS = 2;
     private static final Gson GSON = new Gson();
 
-    /** One thread for each directory, so that a hung disk delays no other. */
-    private record Replica(Path file, Executor executor) {}
+    /** One thread for each directory, so that a hung disk delays no other. At most one write waits for that thread. */
+    private record Replica(Path file, Executor executor, AtomicReference<@Nullable Runnable> queuedWrite) {
+        void submitWrite(Runnable write) {
+            if (queuedWrite.getAndSet(write) == null) {
+                executor.execute(
+                        () -> requireNonNull(queuedWrite.getAndSet(null)).run());
+            }
+        }
+    }
 
     private final Predicate<Path> isWritable;
     private final Class<T> type;
@@ -55,14 +64,8 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
         replicas = directories.stream()
                 .map(directory -> new Replica(
                         directory.resolve(fileName),
-                        new ThreadPoolExecutor(
-                                0,
-                                1,
-                                1,
-                                TimeUnit.SECONDS,
-                                new LinkedBlockingQueue<>(1),
-                                new DefaultThreadFactory("spongepool-" + fileName, true),
-                                new ThreadPoolExecutor.DiscardOldestPolicy())))
+                        ThreadPools.createPool("spongepool-" + fileName, 1),
+                        new AtomicReference<>()))
                 .toList();
     }
 
@@ -83,7 +86,7 @@ final class ReplicatedFile<T extends ReplicatedFile.Document> {
         // A queued write is discarded in favor of a later one.
         CompletableFuture<Void> previous = lastWrite;
         lastWrite = written;
-        replicas.forEach(replica -> replica.executor().execute(() -> {
+        replicas.forEach(replica -> replica.submitWrite(() -> {
             if (writeCopy(replica.file(), document)) {
                 written.complete(null);
                 previous.complete(null);

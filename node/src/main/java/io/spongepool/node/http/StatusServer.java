@@ -3,10 +3,10 @@ package io.spongepool.node.http;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.node.admin.StatusSource;
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.Settings;
+import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -17,7 +17,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /** The read-only HTTP server: the web page, its data, the metrics and the health check. */
 public final class StatusServer implements AutoCloseable {
@@ -46,8 +45,7 @@ public final class StatusServer implements AutoCloseable {
 
     private final HttpServer server;
     private final StatusSource source;
-    private final ExecutorService executor =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("spongepool-http", true));
+    private final ExecutorService executor = ThreadPools.createPool("spongepool-http", MAX_CONNECTION_COUNT);
 
     private StatusServer(HttpServer server, StatusSource source) {
         this.server = server;

@@ -54,6 +54,8 @@ public final class LocalServer implements AutoCloseable {
         listenerLoop = new MultiThreadIoEventLoopGroup(
                         1, new DefaultThreadFactory("spongepool-accept", true), EpollIoHandler.newFactory())
                 .next();
+        // Netty would start each thread for its first connection, which fails at the thread limit.
+        eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
         ConnectionAcceptor acceptor = new ConnectionAcceptor(eventLoops, context);
         pipeListener = new PipeListener(socket, listenerLoop, acceptor);
         socketListener = new SocketListener(socket, listenerLoop, acceptor);
@@ -120,17 +122,19 @@ public final class LocalServer implements AutoCloseable {
         }
         // A cleaner of temporary files may remove them under the running node, and a script may change their modes.
         var unused = listenerLoop.scheduleWithFixedDelay(
-                () -> {
-                    segmentDirectory.freeRetiredSegments();
-                    try {
-                        ensureListening();
-                    } catch (IOException e) {
-                        LOGGER.debug("Cannot listen on {} again", socket, e);
-                    }
-                },
-                CHECK_INTERVAL_SECONDS,
-                CHECK_INTERVAL_SECONDS,
-                TimeUnit.SECONDS);
+                this::runPeriodicCheck, CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Netty would cancel the timer silently after an exception, and a removed socket would then stay missing. */
+    private void runPeriodicCheck() {
+        try {
+            segmentDirectory.freeRetiredSegments();
+            ensureListening();
+        } catch (IOException e) {
+            LOGGER.debug("Cannot listen on {} again", socket, e);
+        } catch (RuntimeException | Error e) {
+            LOGGER.warn("Cannot check {}; retrying in {} s", socket, CHECK_INTERVAL_SECONDS, e);
+        }
     }
 
     private void ensureListening() throws IOException {

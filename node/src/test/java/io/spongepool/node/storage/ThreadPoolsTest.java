@@ -3,13 +3,40 @@ package io.spongepool.node.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ThreadPoolsTest {
+    @Test
+    void runsSubmittedTasksInOrderAfterThreadShortage() throws InterruptedException {
+        AtomicBoolean shortage = new AtomicBoolean(true);
+        ExecutorService pool = ThreadPools.createPool(
+                task -> new Thread(task) {
+                    @Override
+                    public synchronized void start() {
+                        if (shortage.get()) {
+                            throw new OutOfMemoryError("unable to create native thread");
+                        }
+                        super.start();
+                    }
+                },
+                1);
+        BlockingQueue<Integer> results = new LinkedBlockingQueue<>();
+        pool.execute(() -> results.add(1));
+        pool.execute(() -> results.add(2));
+        shortage.set(false);
+        assertThat(results.poll(60, TimeUnit.SECONDS)).isEqualTo(1);
+        assertThat(results.poll(60, TimeUnit.SECONDS)).isEqualTo(2);
+        pool.shutdown();
+    }
+
     @Test
     void runsScheduledTaskAfterThreadShortage() throws InterruptedException {
         AtomicInteger attemptCount = new AtomicInteger();
