@@ -22,6 +22,7 @@ import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.owner.Owner;
 import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.RepairReserve;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.Network;
 import io.spongepool.core.status.Build;
@@ -36,6 +37,7 @@ import java.util.function.Supplier;
 public final class NodeCore {
     private final NodeContext context;
     private final Capacity capacity;
+    private final RepairReserve repairReserve;
     private final RequestTable requests;
     private final Tracker tracker;
     private final Membership membership;
@@ -49,11 +51,12 @@ public final class NodeCore {
     public NodeCore(NodeInfo self, CoreSettings settings, Environment environment) {
         context = new NodeContext(self, settings, environment, this::compactLog);
         capacity = new Capacity(context);
+        repairReserve = new RepairReserve(context, capacity);
         requests = new RequestTable(context);
         tracker = new Tracker(context);
         membership = new Membership(context, requests, this::createSummary);
-        holder = new Holder(context, capacity);
-        owner = new Owner(context, capacity, requests, membership);
+        holder = new Holder(context, capacity, repairReserve);
+        owner = new Owner(context, capacity, repairReserve, requests, membership);
         cluster = new ClusterAdministration(context, requests, membership);
     }
 
@@ -125,6 +128,7 @@ public final class NodeCore {
     private boolean onTick() {
         requests.onTick();
         capacity.onTick();
+        repairReserve.onTick();
         owner.onTick();
         holder.onTick();
         tracker.onTick();

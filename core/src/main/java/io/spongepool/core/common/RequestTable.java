@@ -16,7 +16,10 @@ public final class RequestTable {
     /** The timeout of requests without a payload. */
     public static final long CONTROL_TIMEOUT_NANOS = 3 * Durations.SECOND;
 
-    /** The timeout of puts and gets, which can wait for a disk. Hedging reacts much sooner. */
+    /**
+     * The timeout of puts and gets, which can wait for a disk. Hedging reacts much sooner. It starts again with each reply to
+     * an earlier request of this kind, since payloads queue for a slow link.
+     */
     public static final long DATA_TIMEOUT_NANOS = 15 * Durations.SECOND;
 
     /** Set in every request id. Releases up to 0.2.0 never set it, and lose the chunks of a holder whose identity changes. */
@@ -27,13 +30,33 @@ public final class RequestTable {
         void onReply(PeerMessage.@Nullable Reply reply);
     }
 
-    private record Request(
-            String address, @Nullable NodeInfo expectedSender, long deadlineNanos, ReplyHandler handler) {}
+    private final class Request {
+        final long id = nextRequestId++;
+        final String address;
+        final @Nullable NodeInfo expectedSender;
+        final long timeoutNanos;
+        final ReplyHandler handler;
+        long startNanos = context.getRunningNanos();
+
+        Request(String address, @Nullable NodeInfo expectedSender, long timeoutNanos, ReplyHandler handler) {
+            this.address = address;
+            this.expectedSender = expectedSender;
+            this.timeoutNanos = timeoutNanos;
+            this.handler = handler;
+        }
+
+        boolean isDataRequest() {
+            return timeoutNanos >= DATA_TIMEOUT_NANOS;
+        }
+    }
 
     private final NodeContext context;
     private final Map<Long, Request> requests = new LinkedHashMap<>();
     private BiConsumer<NodeInfo, NodeInfo> unexpectedSenderListener = (expectedSender, sender) -> {};
     private long nextRequestId;
+
+    /** The earliest data request that has been answered since the last tick. */
+    private long minAnsweredId = Long.MAX_VALUE;
 
     public RequestTable(NodeContext context) {
         this.context = context;
@@ -48,43 +71,50 @@ public final class RequestTable {
 
     /** Sends a request that only {@code receiver} may answer, not another machine that took over its address. */
     public void send(NodeInfo receiver, LongFunction<PeerMessage> factory, long timeoutNanos, ReplyHandler handler) {
-        send(new Request(receiver.address(), receiver, context.getRunningNanos() + timeoutNanos, handler), factory);
+        send(new Request(receiver.address(), receiver, timeoutNanos, handler), factory);
     }
 
     private void send(Request request, LongFunction<PeerMessage> factory) {
-        long requestId = nextRequestId++;
-        requests.put(requestId, request);
-        context.environment.network().send(request.address(), factory.apply(requestId));
+        requests.put(request.id, request);
+        context.environment.network().send(request.address, factory.apply(request.id));
     }
 
     public void sendToSeed(String address, LongFunction<PeerMessage> factory, ReplyHandler handler) {
-        send(new Request(address, null, context.getRunningNanos() + CONTROL_TIMEOUT_NANOS, handler), factory);
+        send(new Request(address, null, CONTROL_TIMEOUT_NANOS, handler), factory);
     }
 
     public void onReply(NodeInfo sender, PeerMessage.Reply reply) {
         Request request = requests.remove(reply.requestId());
         if (request == null) {
             reply.release();
-        } else if (request.expectedSender() == null || sender.equals(request.expectedSender())) {
-            request.handler().onReply(reply);
+        } else if (request.expectedSender == null || sender.equals(request.expectedSender)) {
+            minAnsweredId = request.isDataRequest() ? Math.min(minAnsweredId, request.id) : minAnsweredId;
+            request.handler.onReply(reply);
         } else {
             reply.release();
-            request.handler().onReply(null);
-            unexpectedSenderListener.accept(request.expectedSender(), sender);
+            request.handler.onReply(null);
+            unexpectedSenderListener.accept(request.expectedSender, sender);
         }
     }
 
     public void failRequestsTo(String address) {
-        failRequests(request -> request.address().equals(address));
+        failRequests(request -> request.address.equals(address));
     }
 
     public void onTick() {
-        failRequests(request -> request.deadlineNanos() < context.getRunningNanos());
+        long now = context.getRunningNanos();
+        for (Request request : requests.values()) {
+            if (request.isDataRequest() && request.id > minAnsweredId) {
+                request.startNanos = now;
+            }
+        }
+        minAnsweredId = Long.MAX_VALUE;
+        failRequests(request -> now - request.startNanos > request.timeoutNanos);
     }
 
     private void failRequests(Predicate<Request> predicate) {
         List<Request> failed = new ArrayList<>();
         requests.values().removeIf(request -> predicate.test(request) && failed.add(request));
-        failed.forEach(request -> request.handler().onReply(null));
+        failed.forEach(request -> request.handler.onReply(null));
     }
 }

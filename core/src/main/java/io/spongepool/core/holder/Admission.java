@@ -11,6 +11,8 @@ import io.spongepool.core.message.PeerMessage.PutResult;
 import io.spongepool.core.message.PeerMessage.PutTarget;
 import io.spongepool.core.message.Priority;
 import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.DiskOutage;
+import io.spongepool.core.pool.RepairReserve;
 import io.spongepool.core.pool.WriteQueue;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.status.Metric;
@@ -23,6 +25,8 @@ final class Admission {
 
     private final NodeContext context;
     private final Capacity capacity;
+    private final RepairReserve repairReserve;
+    private final DiskOutage outage;
     private final WriteQueue writeQueue;
     private final HeldCopyStore store;
     private final LeaseTable leases;
@@ -36,12 +40,16 @@ final class Admission {
     Admission(
             NodeContext context,
             Capacity capacity,
+            RepairReserve repairReserve,
             HeldCopyStore store,
             LeaseTable leases,
             Reclaimer reclaimer,
             CleanCopyHolder cleanCopies) {
         this.context = context;
         this.capacity = capacity;
+        this.repairReserve = repairReserve;
+
+        this.outage = new DiskOutage(context, capacity);
         this.writeQueue = capacity.getWriteQueue();
         this.store = store;
         this.leases = leases;
@@ -63,7 +71,7 @@ final class Admission {
                 reclaimer.getAdmissionLimitBytes(),
                 memoryFreeBytes,
                 burstBytes,
-                isSpaceReserved() ? context.settings.getChunkBytes() : diskFreeBytes,
+                isSpaceReserved() ? getReservedBytes() : diskFreeBytes,
                 congestionPercent,
                 getWindowBytes(),
                 context.environment.disk().getWriteBytesPerSecond(),
@@ -104,6 +112,7 @@ final class Admission {
     }
 
     void onTick() {
+        outage.onTick();
         ranking.update(context.getRunningNanos());
     }
 
@@ -134,7 +143,7 @@ final class Admission {
             return PutResult.BUSY;
         }
         boolean inMemory = put.target() != PutTarget.DISK;
-        long diskFreeBytes = getDiskFreeBytes();
+        long diskFreeBytes = put.priority() == Priority.REPAIR ? getRepairDiskBytes() : getDiskFreeBytes();
         if ((inMemory ? getMemoryFreeBytes(diskFreeBytes) : diskFreeBytes) < slotBytes) {
             return isSpaceReserved() ? PutResult.BUSY : PutResult.FULL;
         }
@@ -176,9 +185,21 @@ final class Admission {
         return canHoldChunk() ? capacity.getLendableDiskBytes() : 0;
     }
 
-    /** Reserved space may be left over, so it is reported as busy, and no owner refuses an append meanwhile. */
+    private long getRepairDiskBytes() {
+        return canHoldChunk() ? repairReserve.getLendableBytes() : 0;
+    }
+
+    /** Returns the space that is reported in place of reserved space. Repairs may use it at once. */
+    private long getReservedBytes() {
+        return Math.max(context.settings.getChunkBytes(), getRepairDiskBytes());
+    }
+
+    /** Reserved space may be left over, and an outage may end, so owners see a busy disk and refuse no append meanwhile. */
     private boolean isSpaceReserved() {
-        return (capacity.isSpaceReserved() || capacity.isLendableSpaceGranted()) && canHoldChunk();
+        return (capacity.isSpaceReserved()
+                        || capacity.isLendableSpaceGranted()
+                        || (getDiskFreeBytes() < context.settings.getChunkBytes() && outage.isRecoveryExpected()))
+                && canHoldChunk();
     }
 
     private boolean canHoldChunk() {

@@ -10,6 +10,7 @@ import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.RepairReserve;
 import io.spongepool.core.status.Metric;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -24,18 +25,20 @@ public final class Holder {
     private final CleanCopyHolder cleanCopies;
     private final Reclaimer reclaimer;
     private final Admission admission;
+    private final RepairReserve repairReserve;
     private final Scrubber scrubber;
     private final ByteSemaphore memoryReadBuffers;
     private final ByteSemaphore diskReadBuffers;
 
-    public Holder(NodeContext context, Capacity capacity) {
+    public Holder(NodeContext context, Capacity capacity, RepairReserve repairReserve) {
         this.context = context;
+        this.repairReserve = repairReserve;
         this.store = new HeldCopyStore(context, capacity);
         this.leases = new LeaseTable(context, store);
         capacity.addWriteBackFailureListener(leases::onWriteBackFailure);
         this.cleanCopies = new CleanCopyHolder(context, capacity);
         this.reclaimer = new Reclaimer(context, capacity, store, leases, cleanCopies);
-        this.admission = new Admission(context, capacity, store, leases, reclaimer, cleanCopies);
+        this.admission = new Admission(context, capacity, repairReserve, store, leases, reclaimer, cleanCopies);
         this.scrubber = new Scrubber(context, capacity, store, leases);
         this.memoryReadBuffers = new ByteSemaphore("memory read buffers", context.settings.getInboundBufferBytes() / 4);
         this.diskReadBuffers = new ByteSemaphore("disk read buffers", context.settings.getInboundBufferBytes() / 2);
@@ -81,6 +84,9 @@ public final class Holder {
             onGet(owner, get);
         } else if (request instanceof PeerMessage.Delete delete) {
             onDelete(owner, delete);
+        } else if (request instanceof PeerMessage.Renew renew && renew.getReserveBytes() > 0) {
+            repairReserve.recordRequest(renew.ownerId(), renew.getReserveBytes());
+            context.send(owner, new PeerMessage.LoadReply(renew.requestId(), getLoad()));
         } else if (request instanceof PeerMessage.Renew renew) {
             context.send(owner, leases.reconcile(owner, renew, getLoad()));
         } else if (request instanceof PeerMessage.RetainCleanCopies retain) {

@@ -137,7 +137,17 @@ public sealed interface PeerMessage {
      * {@link Inventory}.
      */
     record Renew(long requestId, long ownerId, int leaseMillis, long start, long horizon, long digest)
-            implements PeerMessage {}
+            implements PeerMessage {
+        /** Asks a holder to reserve the positive {@code bytes} for repairs. Releases up to 0.2.0 only renew the lease. */
+        public static Renew createReserveRequest(long requestId, long ownerId, int leaseMillis, long bytes) {
+            return new Renew(requestId, ownerId, leaseMillis, 1, 0, bytes);
+        }
+
+        /** Returns the bytes to reserve for repairs, or 0 for a renewal. */
+        public long getReserveBytes() {
+            return start > horizon ? Math.max(0, digest) : 0;
+        }
+    }
 
     /**
      * The held copies from the renewal's start up to {@code end}, exclusive, and those of them that are in memory.

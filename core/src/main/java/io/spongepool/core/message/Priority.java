@@ -7,11 +7,14 @@ package io.spongepool.core.message;
 public final class Priority {
     public static final long LOWEST = 0;
 
-    /** Of small sessions, of those without a disk of their own, and of repairs and drains. */
+    /** Of small sessions, of those without a disk of their own, and of drains. */
     public static final long URGENT = Long.MAX_VALUE - 1;
 
-    /** Of the holder's own tasks and reclaims. No put has it. */
+    /** In a load: of the holder's own tasks and reclaims. */
     public static final long HOLDER = Long.MAX_VALUE;
+
+    /** In a put: ranks as {@link #URGENT}, and may take the space that is reserved for repairs. */
+    public static final long REPAIR = Long.MAX_VALUE;
 
     /** Sizes that agree in this many bits after the highest one are ordered by their tie-breakers. */
     private static final int SIZE_PRECISION_BITS = 2;

@@ -15,6 +15,7 @@ import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.ledger.LeaseRenewer;
 import io.spongepool.core.owner.ledger.RedundancyMonitor;
+import io.spongepool.core.owner.ledger.ReserveRequester;
 import io.spongepool.core.owner.peer.DeleteBatcher;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
@@ -44,6 +45,8 @@ import io.spongepool.core.owner.transfer.Relocator;
 import io.spongepool.core.owner.transfer.Repairer;
 import io.spongepool.core.owner.transfer.Restager;
 import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.DiskOutage;
+import io.spongepool.core.pool.RepairReserve;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.SessionId;
@@ -86,9 +89,14 @@ public final class Owner {
     private TierBytes placementRates = TierBytes.ZERO;
     private long lastRateNanos;
 
-    public Owner(NodeContext context, Capacity capacity, RequestTable requests, Membership membership) {
+    public Owner(
+            NodeContext context,
+            Capacity capacity,
+            RepairReserve repairReserve,
+            RequestTable requests,
+            Membership membership) {
         this.context = context;
-        diskOutage = new DiskOutage(context);
+        diskOutage = new DiskOutage(context, capacity);
         this.capacity = capacity;
         progress = new Trigger(context.environment.scheduler(), this::makeProgress);
         identity = new OwnerIdentity(context.environment.random());
@@ -100,7 +108,13 @@ public final class Owner {
         cleanCopies = new CleanCopyTable(context, holders, workingSet, identity, deletes);
         leases = new LeaseRenewer(context, holders, identity, ledger, deletes);
         prober = new PayloadProber(context, holders, identity);
-        redundancy = new RedundancyMonitor(context, capacity, holders, identity, ledger, prober);
+        redundancy = new RedundancyMonitor(
+                context,
+                new ReserveRequester(context, capacity, repairReserve, holders, identity),
+                holders,
+                identity,
+                ledger,
+                prober);
         DestinationSelector selector = new DestinationSelector(context, capacity, workingSet);
         mover = new Mover(context, capacity, holders, identity, ledger, cleanCopies, deletes, selector, progress);
         sweep = new CapacitySweep(context, membership, requests, holders, workingSet, selector, this::onClusterFull);
@@ -123,8 +137,8 @@ public final class Owner {
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder, verifier);
         RangeDecoder decoder = new RangeDecoder(context, identity, fetcher, this::onRangeRead);
         Restager restager = new Restager(context, ledger, decoder, flusher::onStaged);
-        relocator = new Relocator(context, ledger, selector, sweep, fetcher, mover, restager, progress);
-        repairer = new Repairer(context, holders, ledger, rebuilder, relocator, verifier);
+        relocator = new Relocator(context, holders, ledger, selector, sweep, fetcher, mover, restager, progress);
+        repairer = new Repairer(context, repairReserve, holders, ledger, rebuilder, relocator, verifier);
         reader = new FileReader(context, cache, decoder);
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         frontend = new SpillFrontend(context, sessions, appends, reader, this::releaseFile);
@@ -174,7 +188,7 @@ public final class Owner {
         scrubber.onTick();
         redundancy.onTick();
         repairer.onTick();
-        diskOutage.updateState();
+        diskOutage.onTick();
         updatePlacementRates();
         reserveDisksForTasks();
         makeProgress();
@@ -285,17 +299,21 @@ public final class Owner {
         }
     }
 
-    private void onClusterFull(int slotBytes, int memberCount) {
+    private void onClusterFull(int slotBytes, int memberCount, boolean remoteSpaceExpected) {
         // Space may have been freed during the sweep.
         makeProgress();
-        diskOutage.updateState();
-        if (flusher.getUnplaceableSlotBytes() >= slotBytes
-                && !capacity.isSpaceReserved()
-                && !deletes.hasUnansweredDeletes()
-                && !diskOutage.isRecoveryExpected()) {
-            appends.refuseBlockedAppends("No tier has room for a chunk of " + slotBytes
-                    + " bytes with its parity, on this node or on the " + memberCount
-                    + " other nodes that answered");
+        if (flusher.getUnplaceableSlotBytes() < slotBytes) {
+            return;
+        }
+        String reason = "No tier has room for a chunk of " + slotBytes
+                + " bytes with its parity, on this node or on the " + memberCount + " other nodes that answered";
+        if (remoteSpaceExpected
+                || capacity.isSpaceReserved()
+                || deletes.hasUnansweredDeletes()
+                || diskOutage.isRecoveryExpected()) {
+            appends.refuseOverdueAppends(reason);
+        } else {
+            appends.refuseBlockedAppends(reason);
         }
     }
 

@@ -239,7 +239,7 @@ public final class Capacity {
         context.metrics.set(Metric.BACKING_LIMIT_BYTES, budget.getTargetBytes());
     }
 
-    private boolean isFailing() {
+    boolean isFailing() {
         return context.getNanos() - diskFailureNanos < FAILURE_BACKOFF_NANOS;
     }
 

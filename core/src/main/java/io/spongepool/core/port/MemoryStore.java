@@ -11,7 +11,7 @@ public interface MemoryStore extends ChunkStore {
         return Math.max(CoreSettings.MIN_CHUNK_BYTES, Integer.highestOneBit(Math.max(1, length - 1)) << 1);
     }
 
-    /** Allocates a slot and copies {@code data} to its start. The result is the address; the failure is NO_SPACE. */
+    /** Copies {@code data} to the start of a new slot. The result is the address; the failure is NO_SPACE or TRANSIENT. */
     void write(Payload data, int capacity, Callback<Long> callback);
 
     /** Copies {@code data} into an allocated slot at {@code offset}. */

@@ -16,6 +16,9 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
     /** The operating system refuses every allocation. */
     public boolean full;
 
+    /** What such a refusal reports. */
+    public Failure.Kind failureKind = Failure.Kind.NO_SPACE;
+
     /** Runs the completion of each write to a new slot. A test replaces it to choose their order. */
     public Consumer<Runnable> completionScheduler = completion -> node.process.scheduleWork(completion);
 
@@ -30,7 +33,7 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
     public void write(Payload data, int capacity, Callback<Long> callback) {
         Content content = SimulatedProcess.consumeContent(data);
         if (full) {
-            completionScheduler.accept(() -> callback.onFailure(new Failure(Failure.Kind.NO_SPACE, "injected")));
+            completionScheduler.accept(() -> callback.onFailure(new Failure(failureKind, "injected")));
             return;
         }
         long address = allocateSlot(content, capacity);

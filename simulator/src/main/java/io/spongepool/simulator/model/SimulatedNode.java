@@ -95,8 +95,8 @@ public final class SimulatedNode implements EventLog {
     public long reachabilityCheckNanos;
     public Network.DialFailure dialFailure = Network.DialFailure.UNKNOWN;
 
-    final RateQueue egress;
-    final RateQueue ingress;
+    public final RateQueue egress;
+    public final RateQueue ingress;
     private final SimulatedNetwork network;
     private @Nullable NodeCore core;
     private @Nullable AuditedDiskStore diskStore;

@@ -13,7 +13,6 @@ import io.spongepool.core.owner.peer.PayloadProber;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Session;
-import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.Text;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells operators which of this owner's stripes have lost their redundancy, and which data is unreadable. */
 public final class RedundancyMonitor {
     private final NodeContext context;
-    private final Capacity capacity;
+    private final ReserveRequester reserveRequester;
     private final HolderTable holders;
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
@@ -44,13 +43,13 @@ public final class RedundancyMonitor {
 
     public RedundancyMonitor(
             NodeContext context,
-            Capacity capacity,
+            ReserveRequester reserveRequester,
             HolderTable holders,
             OwnerIdentity identity,
             CopyLedger ledger,
             PayloadProber prober) {
         this.context = context;
-        this.capacity = capacity;
+        this.reserveRequester = reserveRequester;
         this.holders = holders;
         this.identity = identity;
         this.ledger = ledger;
@@ -100,7 +99,7 @@ public final class RedundancyMonitor {
         recordLosses(scan);
         lastScan = scan;
         runningScan = null;
-        capacity.setRepairReserve(scan.getRepairableBytes());
+        reserveRequester.reserveSpace(scan.getRepairableBytes());
         context.metrics.set(
                 Metric.UNREADABLE_BYTES,
                 scan.getUnreadableBytesBySession().values().stream().reduce(0L, Long::sum));

@@ -19,7 +19,7 @@ public final class DeleteBatcher {
     private final HolderTable holders;
     private final OwnerIdentity identity;
     private final Map<NodeInfo, List<Long>> pendingSequences = new LinkedHashMap<>();
-    private int unansweredCount;
+    private final Map<RemoteHolder, Integer> unansweredCounts = new LinkedHashMap<>();
     private long lastSendNanos = Durations.NEVER;
 
     public DeleteBatcher(NodeContext context, HolderTable holders, OwnerIdentity identity) {
@@ -38,9 +38,9 @@ public final class DeleteBatcher {
                 .add(sequence);
     }
 
-    /** Returns whether space that this owner has freed may be missing from the holders' loads. */
+    /** Returns whether space that this owner has freed may be missing from the load of a holder that answers. */
     public boolean hasUnansweredDeletes() {
-        return unansweredCount > 0 || !pendingSequences.isEmpty();
+        return unansweredCounts.keySet().stream().anyMatch(RemoteHolder::isAnswering) || !pendingSequences.isEmpty();
     }
 
     private void sendDeletes() {
@@ -49,12 +49,14 @@ public final class DeleteBatcher {
             for (int start = 0; start < sequences.size(); start += PeerMessage.MAX_SEQUENCE_COUNT) {
                 List<Long> batch = List.copyOf(
                         sequences.subList(start, Math.min(sequences.size(), start + PeerMessage.MAX_SEQUENCE_COUNT)));
-                unansweredCount++;
+                RemoteHolder holder = holders.getOrCreate(node);
+                unansweredCounts.merge(holder, 1, Integer::sum);
                 holders.sendRequest(
-                        holders.getOrCreate(node),
+                        holder,
                         id -> new PeerMessage.Delete(id, identity.getOwnerId(), batch),
                         RequestTable.DATA_TIMEOUT_NANOS,
-                        reply -> unansweredCount--);
+                        reply -> unansweredCounts.computeIfPresent(
+                                holder, (unused, count) -> count == 1 ? null : count - 1));
             }
         });
         pendingSequences.clear();

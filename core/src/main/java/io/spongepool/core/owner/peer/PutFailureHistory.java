@@ -4,7 +4,7 @@ import io.spongepool.core.common.Durations;
 
 /** The consecutive puts to one holder that ended with a connection failure. All times are running times. */
 public final class PutFailureHistory {
-    /** Longer than any packet. A shorter put can pass where chunks do not. */
+    /** Longer than any packet. A shorter put can pass where longer ones do not. */
     private static final int MIN_CONCLUSIVE_BYTES = 16 << 10;
     /** Failures within this time are those of one connection. */
     private static final long SINGLE_FAILURE_NANOS = Durations.SECOND;
@@ -16,7 +16,12 @@ public final class PutFailureHistory {
     private long firstFailureNanos = Durations.NEVER;
     private long lastFailureNanos = Durations.NEVER;
 
-    public void recordFailure(long nowNanos) {
+    /** The longest put that the last connection failure has ended. */
+    private int failedLength;
+
+    /** Records the failure of a put of {@code length} bytes. */
+    public void recordFailure(int length, long nowNanos) {
+        failedLength = nowNanos - lastFailureNanos > SINGLE_FAILURE_NANOS ? length : Math.max(failedLength, length);
         if (nowNanos - lastFailureNanos > EXPIRY_NANOS) {
             firstFailureNanos = nowNanos;
         }
@@ -25,7 +30,7 @@ public final class PutFailureHistory {
 
     /** Records the reply to a put of {@code length} bytes. */
     public void recordReply(int length) {
-        if (length >= MIN_CONCLUSIVE_BYTES) {
+        if (length >= Math.min(MIN_CONCLUSIVE_BYTES, failedLength)) {
             firstFailureNanos = Durations.NEVER;
             lastFailureNanos = Durations.NEVER;
         }

@@ -1,8 +1,10 @@
 package io.spongepool.core.owner.placement;
 
+import io.spongepool.core.api.Callback;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.membership.ClusterView;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
@@ -11,10 +13,8 @@ import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.peer.WorkingSet;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +25,10 @@ public final class CapacitySweep {
     private static final long MIN_INTERVAL_NANOS = 100 * Durations.MILLISECOND;
     private static final long INTERVAL_PER_MEMBER_NANOS = 5 * Durations.MILLISECOND;
 
-    /** How long a member must fail to answer before a refusal stops waiting for it, unless it is known to have space. */
-    private static final long UNANSWERED_NANOS = 2 * RequestTable.CONTROL_TIMEOUT_NANOS;
-
-    /** How long an unreachable holder's space counts: this node may be cut off for 40 s, and then has to connect again. */
-    private static final long MAX_OUTAGE_NANOS = 43 * Durations.SECOND;
-
-    /** Told when fewer than the two machines that a chunk and its parity need have a slot of {@code slotBytes}. */
+    /** Told when fewer than the two machines that a chunk and its parity need take a slot of {@code slotBytes}. */
     public interface FullListener {
-        void onFull(int slotBytes, int answerCount);
+        /** With {@code spaceExpected}, enough machines may take one soon, because they are restarting or cut off. */
+        void onFull(int slotBytes, int answerCount, boolean spaceExpected);
     }
 
     private final NodeContext context;
@@ -45,14 +40,20 @@ public final class CapacitySweep {
     private final FullListener listener;
     private final Queue<NodeInfo> unprobedNodes = new ArrayDeque<>();
     private final Set<String> machinesWithSpace = new HashSet<>();
-    private final Map<NodeInfo, Long> firstUnansweredNanos = new HashMap<>();
+
+    /** Those that have space, and whose transfers have only begun to fail. */
+    private final Set<String> failingMachines = new HashSet<>();
+
+    private final Set<NodeInfo> probedNodes = new LinkedHashSet<>();
+    private final Set<String> answeredAddresses = new HashSet<>();
+    private final UnansweredMembers unansweredMembers;
     private boolean running;
-    /** Every reachable member is known and has answered. */
-    private boolean conclusive;
+    /** The trackers knew every member when the sweep started. */
+    private boolean converged;
 
     private int blockedSlotBytes;
     private int probeCount;
-    private int answerCount;
+
     private long nextStartNanos = Durations.NEVER;
 
     public CapacitySweep(
@@ -70,6 +71,7 @@ public final class CapacitySweep {
         this.workingSet = workingSet;
         this.selector = selector;
         this.listener = listener;
+        this.unansweredMembers = new UnansweredMembers(context, holders);
     }
 
     /**
@@ -89,17 +91,17 @@ public final class CapacitySweep {
             return;
         }
         running = true;
-        conclusive = membership.hasConverged();
-        answerCount = 0;
+        converged = membership.hasConverged();
+        probedNodes.clear();
+        answeredAddresses.clear();
+        failingMachines.clear();
         machinesWithSpace.clear();
         context.schedule(
                 0,
                 () -> membership.listAllMembers(members -> {
-                    Set<NodeInfo> nodes = new LinkedHashSet<>();
-                    holders.getHolders().forEach(holder -> nodes.add(holder.getNode()));
-                    members.forEach(member -> nodes.add(member.node()));
-                    firstUnansweredNanos.keySet().retainAll(nodes);
-                    unprobedNodes.addAll(nodes);
+                    holders.getHolders().forEach(holder -> probedNodes.add(holder.getNode()));
+                    members.forEach(member -> probedNodes.add(member.node()));
+                    unprobedNodes.addAll(probedNodes);
                     probeMembers(blockedSlotBytes > 0 ? blockedSlotBytes : slotBytes);
                 }));
     }
@@ -113,34 +115,50 @@ public final class CapacitySweep {
             probeCount++;
             requests.send(node, PeerMessage.Probe::new, RequestTable.CONTROL_TIMEOUT_NANOS, reply -> {
                 probeCount--;
-                onProbeResult(node, reply == null ? null : reply.load(), slotBytes);
+                if (reply != null) {
+                    onProbeReply(node, reply.load(), slotBytes);
+                }
                 probeMembers(slotBytes);
             });
         }
-        if (probeCount == 0) {
-            running = false;
-            nextStartNanos = context.getNanos() + MIN_INTERVAL_NANOS + answerCount * INTERVAL_PER_MEMBER_NANOS;
-            if (conclusive && machinesWithSpace.size() < 2) {
-                listener.onFull(slotBytes, answerCount);
-            }
+        if (probeCount > 0) {
+            return;
+        }
+        if (machinesWithSpace.size() >= 2 || blockedSlotBytes == 0) {
+            finishSweep();
+        } else {
+            // Samples omit the members that are restarting, and this node may never have heard from them.
+            membership.fetchClusterView(
+                    Callback.of(view -> reportFull(slotBytes, view), failure -> reportFull(slotBytes, null)));
         }
     }
 
-    private void onProbeResult(NodeInfo node, @Nullable Load load, int slotBytes) {
+    private void finishSweep() {
+        running = false;
+        nextStartNanos = context.getNanos() + MIN_INTERVAL_NANOS + answeredAddresses.size() * INTERVAL_PER_MEMBER_NANOS;
+    }
+
+    private void reportFull(int slotBytes, @Nullable ClusterView view) {
+        finishSweep();
+        Set<String> machines = unansweredMembers.recordSweep(probedNodes, answeredAddresses, view);
+        machines.addAll(machinesWithSpace);
+        machines.addAll(failingMachines);
+        listener.onFull(slotBytes, answeredAddresses.size(), !converged || machines.size() >= 2);
+    }
+
+    private void onProbeReply(NodeInfo node, Load load, int slotBytes) {
         RemoteHolder holder = holders.getOrCreate(node);
-        if (load != null) {
-            answerCount++;
-            holders.recordReply(holder, load);
-            firstUnansweredNanos.remove(node);
-        } else {
-            long now = context.getRunningNanos();
-            conclusive &= now - firstUnansweredNanos.computeIfAbsent(node, unused -> now) >= UNANSWERED_NANOS;
-        }
+        holders.recordReply(holder, load);
+        answeredAddresses.add(node.address());
+        unansweredMembers.recordAnswer(node);
         if (selector.hasSpace(holder, slotBytes)
-                && !holder.isUnreachableFor(MAX_OUTAGE_NANOS, context)
+                && !holder.isUnreachableFor(UnansweredMembers.MAX_OUTAGE_NANOS, context)
                 && !holder.getPutFailures().isFailingFor(Membership.RESTART_NANOS, context.getRunningNanos())) {
-            machinesWithSpace.add(node.machineId());
-            workingSet.addHolder(holder, member -> member.isUnreachable() || !selector.hasSpace(member, slotBytes));
+            boolean usable = selector.isUsable(holder, true);
+            (usable ? machinesWithSpace : failingMachines).add(node.machineId());
+            workingSet.addHolder(
+                    holder,
+                    member -> !selector.hasSpace(member, slotBytes) || (usable && !selector.isUsable(member, true)));
         }
     }
 }

@@ -50,7 +50,7 @@ public final class DestinationSelector {
     }
 
     /** A slow holder is used only if nothing else has room, since a delay may affect all holders for good. */
-    private boolean isUsable(RemoteHolder holder, boolean slowAllowed) {
+    boolean isUsable(RemoteHolder holder, boolean slowAllowed) {
         return !(slowAllowed ? holder.isUnreachableFor(0, context) : holder.isSuspect(context.getNanos()))
                 && !holder.getPutFailures().isBackingOff(context.getRunningNanos());
     }
@@ -98,6 +98,13 @@ public final class DestinationSelector {
             count = Math.min(count, withMemory.size());
         }
         return new StripeOffer(Math.max(0, count - 1), hasMemory, congested, diskBytesPerSecond);
+    }
+
+    private long getPriority(Chunk chunk, Move.Purpose purpose) {
+        if (purpose == Move.Purpose.STRIPE_PLACEMENT) {
+            return getPriority(chunk.getFile().getSession());
+        }
+        return purpose == Move.Purpose.REPAIR ? Priority.REPAIR : Priority.URGENT;
     }
 
     /** A session is small until it exceeds what the local disks write in the backing time. */
@@ -167,7 +174,7 @@ public final class DestinationSelector {
         return new Destination.Remote(
                 holder,
                 inMemory ? PeerMessage.PutTarget.MEMORY : PeerMessage.PutTarget.DISK,
-                placement ? getPriority(chunk.getFile().getSession()) : Priority.URGENT,
+                getPriority(chunk, purpose),
                 placement
                         && !inMemory
                         && !chunk.isParity()

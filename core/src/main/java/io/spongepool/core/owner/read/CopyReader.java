@@ -13,6 +13,7 @@ import io.spongepool.core.message.PeerMessage.GetError;
 import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.peer.LinkWindow;
 import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.peer.PayloadProber;
 import io.spongepool.core.owner.peer.RemoteHolder;
@@ -52,6 +53,8 @@ public final class CopyReader {
     private final Map<ReadKey, List<Waiter>> pendingReads = new HashMap<>();
     private final Map<NodeInfo, ReadSource> holderSources = new HashMap<>();
     private final ReadSource diskSource;
+    private final LinkWindow link;
+    private final FairQueue linkQueue;
 
     public CopyReader(
             NodeContext context,
@@ -67,6 +70,8 @@ public final class CopyReader {
         this.cleanCopies = cleanCopies;
         this.prober = prober;
         this.diskSource = new ReadSource(context, this::getDiskWindowBytes);
+        this.link = new LinkWindow(context);
+        this.linkQueue = new FairQueue("link queue", link::getLimitBytes);
     }
 
     /** Fails without a transfer if {@code isNeeded} has become false by the time the source's window has room. */
@@ -121,12 +126,16 @@ public final class CopyReader {
     }
 
     private long getHolderWindowBytes() {
+        return Math.min(getMaxHolderWindowBytes(), link.getHolderShareBytes());
+    }
+
+    private long getMaxHolderWindowBytes() {
         return Math.max(MIN_WINDOW_BYTES, (long) WINDOW_CHUNKS * context.settings.getChunkBytes());
     }
 
     private long getDiskWindowBytes() {
         return Math.max(
-                getHolderWindowBytes(),
+                getMaxHolderWindowBytes(),
                 Durations.getBytesIn(
                         DISK_WINDOW_NANOS, context.environment.disk().getWriteBytesPerSecond()));
     }
@@ -184,7 +193,7 @@ public final class CopyReader {
 
     private void readDiskCopy(
             StoredRange range, Location.LocalDisk slot, BooleanSupplier tryCancel, Callback<Payload> callback) {
-        diskSource.enqueueRead(range, tryCancel, transfer -> {
+        diskSource.enqueueRead(range, null, tryCancel, transfer -> {
             Callback<Payload> completion = Callback.of(
                     data -> {
                         transfer.finish();
@@ -287,8 +296,9 @@ public final class CopyReader {
         }
         ReadSource source = holderSources.computeIfAbsent(
                 location.holder(), unused -> new ReadSource(context, this::getHolderWindowBytes));
-        source.enqueueRead(range, tryCancel, transfer -> {
+        source.enqueueRead(range, linkQueue, tryCancel, transfer -> {
             long startNanos = context.getNanos();
+            Runnable finishOnLink = link.startTransfer(location.holder(), range.length());
             holders.sendRequest(
                     holder,
                     id -> new PeerMessage.Get(
@@ -300,6 +310,7 @@ public final class CopyReader {
                             range.chunk().isEncrypted()),
                     holder.isUnreachable() ? RequestTable.CONTROL_TIMEOUT_NANOS : RequestTable.DATA_TIMEOUT_NANOS,
                     reply -> {
+                        finishOnLink.run();
                         transfer.finish();
                         if (reply instanceof PeerMessage.GetReply result
                                 && result.data().length() == range.length()) {

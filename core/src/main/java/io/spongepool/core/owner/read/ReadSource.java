@@ -1,22 +1,24 @@
 package io.spongepool.core.owner.read;
 
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.status.Metric;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The window and the measured latency of reads from one holder or from the local disks. */
 final class ReadSource {
     /** A read that has been started. */
     final class Transfer {
         private final long startNanos = context.getNanos();
-        private final int length;
+        private final Runnable releaseWindows;
 
-        private Transfer(int length) {
-            this.length = length;
+        private Transfer(Runnable releaseWindows) {
+            this.releaseWindows = releaseWindows;
         }
 
         /** Call exactly once, after a failure too. */
@@ -26,7 +28,7 @@ final class ReadSource {
             long latencyNanos = lastProgressNanos - startNanos;
             meanLatencyNanos += (latencyNanos - meanLatencyNanos) / 4;
             peakLatencyNanos = Math.max(latencyNanos, peakLatencyNanos - peakLatencyNanos / 16);
-            window.releaseBytes(length);
+            releaseWindows.run();
         }
     }
 
@@ -46,22 +48,37 @@ final class ReadSource {
         this.lastProgressNanos = context.getNanos();
     }
 
-    /** Runs {@code read} once the window has room, unless {@code tryCancel} succeeds at that time. */
-    void enqueueRead(StoredRange range, BooleanSupplier tryCancel, Consumer<Transfer> read) {
-        window.acquireBytes(range.chunk().getFile().getSession(), range.length(), () -> {
+    /**
+     * Runs {@code read} once the window has room, unless {@code tryCancel} succeeds at that time.
+     *
+     * @param sharedQueue a further window that several sources share, or null
+     */
+    void enqueueRead(
+            StoredRange range, @Nullable FairQueue sharedQueue, BooleanSupplier tryCancel, Consumer<Transfer> read) {
+        Session session = range.chunk().getFile().getSession();
+        int length = range.length();
+        Runnable releaseWindows = () -> {
+            if (sharedQueue != null) {
+                sharedQueue.releaseBytes(length);
+            }
+            window.releaseBytes(length);
+        };
+        Runnable start = () -> {
             if (tryCancel.getAsBoolean()) {
-                window.releaseBytes(range.length());
+                releaseWindows.run();
                 return;
             }
-            Transfer transfer = new Transfer(range.length());
+            Transfer transfer = new Transfer(releaseWindows);
             transfers.add(transfer);
-            context.metrics.add(Metric.FETCHED_BYTES_TOTAL, range.length());
+            context.metrics.add(Metric.FETCHED_BYTES_TOTAL, length);
             read.accept(transfer);
-        });
+        };
+        window.acquireBytes(
+                session, length, sharedQueue == null ? start : () -> sharedQueue.acquireBytes(session, length, start));
     }
 
     boolean isIdle() {
-        return transfers.isEmpty();
+        return window.getAcquiredBytes() == 0;
     }
 
     /** Returns the time since a read last finished. */
@@ -79,6 +96,8 @@ final class ReadSource {
     }
 
     private long getOldestAgeNanos() {
-        return isIdle() ? 0 : context.getNanos() - transfers.iterator().next().startNanos;
+        return transfers.isEmpty()
+                ? 0
+                : context.getNanos() - transfers.iterator().next().startNanos;
     }
 }

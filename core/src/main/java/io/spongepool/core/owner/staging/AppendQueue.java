@@ -27,6 +27,9 @@ public final class AppendQueue {
     private static final long ALLOCATION_RETRY_NANOS = 10 * Durations.MILLISECOND;
     private static final long ALLOCATION_TIMEOUT_NANOS = 10 * Durations.SECOND;
 
+    /** The longest wait for space that may appear. Covers an outage of 43 s, and leaves a slow sweep time to end by 60 s. */
+    private static final long MAX_WAIT_NANOS = 47 * Durations.SECOND;
+
     private final NodeContext context;
 
     private final CopyLedger ledger;
@@ -38,6 +41,10 @@ public final class AppendQueue {
     private final Map<OwnedFile, Deque<StagingWrite>> writesByFile = new HashMap<>();
 
     private final List<Session> blockedSessions = new ArrayList<>();
+
+    /** When each session began to wait for staging space. A refusal does not restart the wait of its other appends. */
+    private final Map<Session, Long> waitStartNanosBySession = new HashMap<>();
+
     private long lastAllocationFailureNanos = Durations.NEVER;
     private long firstAllocationFailureNanos = Durations.NEVER;
 
@@ -63,15 +70,20 @@ public final class AppendQueue {
     }
 
     public void admitAppends() {
-        admitAppends(null);
+        admitAppends(null, 0);
     }
 
     /** Refuses all queued appends that still lack staging space. */
     public void refuseBlockedAppends(String reason) {
-        admitAppends(reason);
+        admitAppends(reason, 0);
     }
 
-    private void admitAppends(@Nullable String refusalReason) {
+    /** The same, for the sessions that have waited for {@link #MAX_WAIT_NANOS}. */
+    public void refuseOverdueAppends(String reason) {
+        admitAppends(reason, MAX_WAIT_NANOS);
+    }
+
+    private void admitAppends(@Nullable String refusalReason, long minWaitNanos) {
         blockedSessions.clear();
         if (queues.isEmpty()) {
             return;
@@ -92,8 +104,10 @@ public final class AppendQueue {
                     ? null
                     : new StagingWrite(context, ledger, append, concurrent ? append.offset() : file.getLength());
             if (write != null && !hasStagingSpace(session, write.getRequiredBytes(), promisedBytes)) {
+                long now = context.getRunningNanos();
+                long waitNanos = now - waitStartNanosBySession.computeIfAbsent(session, unused -> now);
                 // A client seals a file at the length acknowledged before a refusal, so no later success may follow.
-                if (refusalReason != null && !concurrent) {
+                if (refusalReason != null && !concurrent && waitNanos >= minWaitNanos) {
                     if (removeHead(session)) {
                         sessions.add(session);
                     }
@@ -108,6 +122,9 @@ public final class AppendQueue {
                 sessions.add(session);
             }
             if (write != null) {
+                if (write.getRequiredBytes() > 0) {
+                    waitStartNanosBySession.remove(session);
+                }
                 file.setAppending(true);
                 writesByFile.computeIfAbsent(file, unused -> new ArrayDeque<>()).add(write);
                 write.start(() -> finishWrites(file));
@@ -127,7 +144,9 @@ public final class AppendQueue {
     private boolean removeHead(Session session) {
         Deque<Append> queue = requireNonNull(queues.remove(session));
         queue.remove();
-        if (!queue.isEmpty()) {
+        if (queue.isEmpty()) {
+            waitStartNanosBySession.remove(session);
+        } else {
             queues.put(session, queue);
         }
         return !queue.isEmpty();
@@ -207,7 +226,7 @@ public final class AppendQueue {
             if (file.isDeleted()) {
                 write.getAppend().fail(file.createDeletedFailure());
             } else if (writes.isEmpty()) {
-                onAllocationFailure(write.getAppend());
+                onAllocationFailure(write.getAppend(), requireNonNull(write.getAllocationFailure()));
             } else {
                 getQueue(write.getAppend()).addFirst(write.getAppend());
             }
@@ -221,7 +240,7 @@ public final class AppendQueue {
         }
     }
 
-    private void onAllocationFailure(Append append) {
+    private void onAllocationFailure(Append append, Failure failure) {
         long now = context.getNanos();
         if (firstAllocationFailureNanos == Durations.NEVER || now - lastAllocationFailureNanos > Durations.SECOND) {
             firstAllocationFailureNanos = now;
@@ -229,10 +248,15 @@ public final class AppendQueue {
         lastAllocationFailureNanos = now;
 
         context.schedule(ALLOCATION_RETRY_NANOS, progress::request);
-        if (now - firstAllocationFailureNanos < ALLOCATION_TIMEOUT_NANOS) {
+        boolean isTransient = failure.kind() == Failure.Kind.TRANSIENT;
+        if (now - firstAllocationFailureNanos < (isTransient ? MAX_WAIT_NANOS : ALLOCATION_TIMEOUT_NANOS)) {
             getQueue(append).addFirst(append);
         } else {
-            refuseAppend(append, "The tmpfs of the node's memory directory has no room for staging");
+            refuseAppend(
+                    append,
+                    isTransient
+                            ? failure.message()
+                            : "The tmpfs of the node's memory directory has no room for staging");
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.Failure;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CopyLedger;
@@ -13,6 +14,7 @@ import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Copies one append into the file's tail slot and new staging slots, and logs it. It applies fully or not at all. */
 final class StagingWrite {
@@ -45,7 +47,7 @@ final class StagingWrite {
     private final List<Piece> pieces = new ArrayList<>(2);
     private long requiredBytes;
     private int pendingCount;
-    private boolean allocationFailed;
+    private @Nullable Failure allocationFailure;
 
     /** Plans the part of {@code append} from {@code startOffset}, which is the end of the file or of its last write. */
     StagingWrite(NodeContext context, CopyLedger ledger, Append append, long startOffset) {
@@ -94,7 +96,12 @@ final class StagingWrite {
 
     /** Returns whether tmpfs had no room or the file was deleted. */
     boolean hasFailed() {
-        return allocationFailed || file.isDeleted();
+        return allocationFailure != null || file.isDeleted();
+    }
+
+    @Nullable
+    Failure getAllocationFailure() {
+        return allocationFailure;
     }
 
     /** Starts the copies. After {@code onComplete}, call {@link #commit} or {@link #rollBack}. */
@@ -121,7 +128,7 @@ final class StagingWrite {
                                 onCopied.run();
                             },
                             failure -> {
-                                allocationFailed = true;
+                                allocationFailure = failure;
                                 onCopied.run();
                             }));
             position += piece.length;

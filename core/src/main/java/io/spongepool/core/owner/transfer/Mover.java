@@ -19,6 +19,7 @@ import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.ledger.LeaseRenewer;
 import io.spongepool.core.owner.peer.DeleteBatcher;
 import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.peer.LinkWindow;
 import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.placement.Destination;
@@ -55,6 +56,7 @@ public final class Mover {
     private final DestinationSelector selector;
     private final Trigger progress;
     private final ChunkEncoder encoder;
+    private final LinkWindow link;
     private final Set<Move> waitingMoves = new LinkedHashSet<>();
 
     public Mover(
@@ -77,6 +79,7 @@ public final class Mover {
         this.selector = selector;
         this.progress = progress;
         this.encoder = new ChunkEncoder(context, identity);
+        this.link = new LinkWindow(context);
     }
 
     /** Encodes a staged chunk and moves it to the local disk store. */
@@ -189,7 +192,10 @@ public final class Mover {
         if (destination == Destination.Local.NO_SPACE && move.getAttemptCount() == 0) {
             cancelMove(move.getChunk(), new Failure(Failure.Kind.NO_SPACE, "No destination has space for the chunk"));
         }
-        if (destination == Destination.Local.NO_SPACE || destination == Destination.Local.WAIT) {
+        if (destination == Destination.Local.NO_SPACE
+                || destination == Destination.Local.WAIT
+                || (destination instanceof Destination.Remote remote
+                        && !link.hasRoom(remote.holder().getNode(), move.getSlotBytes()))) {
             return;
         }
         waitingMoves.remove(move);
@@ -234,6 +240,7 @@ public final class Mover {
         }
         long startNanos = context.getNanos();
         long startRunningNanos = context.getRunningNanos();
+        Runnable finishOnLink = link.startTransfer(holder.getNode(), move.getSlotBytes());
         boolean immediate = reservation.inMemory() && holder.getBurstBytes() >= 0;
         holders.sendRequest(
                 holder,
@@ -253,13 +260,14 @@ public final class Mover {
                         chunk.isEncrypted()),
                 RequestTable.DATA_TIMEOUT_NANOS,
                 reply -> {
+                    finishOnLink.run();
                     holder.getPutWindow().addBytes(reservation.inMemory(), -move.getSlotBytes());
                     ledger.unreserveCopy(move, reservation);
                     if (reply != null) {
                         holder.getPutFailures().recordReply(move.getSlotBytes());
                     } else if (context.getRunningNanos() - startRunningNanos < RequestTable.DATA_TIMEOUT_NANOS) {
                         // A stalled transfer breaks its connection before the timeout. A slow disk does not.
-                        holder.getPutFailures().recordFailure(context.getRunningNanos());
+                        holder.getPutFailures().recordFailure(move.getSlotBytes(), context.getRunningNanos());
                     }
                     if (reply != null && immediate) {
                         holders.recordLatency(context.getNanos() - startNanos);

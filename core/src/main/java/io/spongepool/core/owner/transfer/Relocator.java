@@ -6,7 +6,9 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
+import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CopyLedger;
+import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.placement.CapacitySweep;
 import io.spongepool.core.owner.placement.Destination;
@@ -33,6 +35,7 @@ public final class Relocator {
     private final Mover mover;
     private final Restager restager;
     private final Trigger progress;
+    private final BlockedEvictions blockedEvictions;
 
     private final Set<Chunk> requestedEvictions = new LinkedHashSet<>();
     private final Set<Chunk> movingChunks = new HashSet<>();
@@ -41,6 +44,7 @@ public final class Relocator {
 
     public Relocator(
             NodeContext context,
+            HolderTable holders,
             CopyLedger ledger,
             DestinationSelector selector,
             CapacitySweep sweep,
@@ -57,6 +61,7 @@ public final class Relocator {
         this.mover = mover;
         this.restager = restager;
         this.progress = progress;
+        this.blockedEvictions = new BlockedEvictions(context, holders);
     }
 
     /** Returns the buffer budget of evictions, and separately that of repairs. */
@@ -155,7 +160,11 @@ public final class Relocator {
         while (!requestedEvictions.isEmpty() && evictionBytes.get() < getBufferLimitBytes()) {
             Chunk chunk = requestedEvictions.iterator().next();
             requestedEvictions.remove(chunk);
-            relocateChunk(chunk, Move.Purpose.EVICTION, evictionBytes);
+            Location source = chunk.getLocation();
+            boolean moving = movingChunks.contains(chunk) || relocateChunk(chunk, Move.Purpose.EVICTION, evictionBytes);
+            if (source instanceof Location.Remote remote) {
+                blockedEvictions.recordAttempt(remote.holder(), moving);
+            }
         }
     }
 }

@@ -14,6 +14,7 @@ import io.spongepool.core.owner.read.Rebuilder;
 import io.spongepool.core.owner.read.StoredRange;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Move;
+import io.spongepool.core.pool.RepairReserve;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -28,7 +29,11 @@ public final class Repairer {
     /** In a partition the queue has every remote chunk, and a pass over all of it would delay lease renewals. */
     private static final int MAX_CANDIDATES_PER_TICK = 10_000;
 
+    /** Replaces a longer repair delay while new chunks wait for the space that is reserved for the repair. */
+    private static final long MAX_BLOCKING_DELAY_NANOS = 10 * Durations.SECOND;
+
     private final NodeContext context;
+    private final RepairReserve reserve;
     private final HolderTable holders;
     private final CopyLedger ledger;
     private final Rebuilder rebuilder;
@@ -48,12 +53,14 @@ public final class Repairer {
 
     public Repairer(
             NodeContext context,
+            RepairReserve reserve,
             HolderTable holders,
             CopyLedger ledger,
             Rebuilder rebuilder,
             Relocator relocator,
             ChunkVerifier verifier) {
         this.context = context;
+        this.reserve = reserve;
         this.holders = holders;
         this.ledger = ledger;
         this.rebuilder = rebuilder;
@@ -151,6 +158,8 @@ public final class Repairer {
     }
 
     private boolean isOverdue(RemoteHolder holder) {
-        return holder.isUnreachableFor(context.settings.getRepairDelay().toNanos(), context);
+        long delayNanos = context.settings.getRepairDelay().toNanos();
+        return holder.isUnreachableFor(
+                reserve.isBlocking() ? Math.min(delayNanos, MAX_BLOCKING_DELAY_NANOS) : delayNanos, context);
     }
 }

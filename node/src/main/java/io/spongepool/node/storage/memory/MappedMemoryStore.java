@@ -9,6 +9,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.node.buffer.BufferPayload;
 import io.spongepool.node.buffer.CopyablePayload;
+import io.spongepool.node.os.ErrnoException;
 import io.spongepool.node.storage.PinTable;
 import io.spongepool.node.storage.payload.PayloadWorkers;
 import java.io.IOException;
@@ -61,8 +62,9 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
             } catch (IOException e) {
                 data.release();
                 pendingWriteCount.decrementAndGet();
-                core.execute(() -> callback.onFailure(new Failure(
-                        Failure.Kind.NO_SPACE, "Cannot allocate " + capacity + " bytes of memory: " + e.getMessage())));
+                Failure.Kind kind = ErrnoException.isTransient(e) ? Failure.Kind.TRANSIENT : Failure.Kind.NO_SPACE;
+                core.execute(() -> callback.onFailure(
+                        new Failure(kind, "Cannot allocate " + capacity + " bytes of memory: " + e.getMessage())));
             }
         });
     }
