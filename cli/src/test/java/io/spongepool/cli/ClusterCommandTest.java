@@ -52,6 +52,7 @@ final class ClusterCommandTest {
                             "node.sock.grant",
                             "node.sock.paths",
                             "node.sock.pipes",
+                            "node.sock.reserve",
                             "node.pid",
                             "node.log",
                             "disk",

@@ -1,5 +1,6 @@
 package io.spongepool.client;
 
+import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.GrantRequest;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolVersion;
@@ -52,6 +53,9 @@ final class GrantRequester {
             return false;
         }
         boolean result = denied || !store.canGrow();
+        if (result) {
+            store.recordNodePathUse();
+        }
         requestGrant();
         return result;
     }
@@ -154,7 +158,7 @@ final class GrantRequester {
             return null;
         }
         GrantRequest usage = describeUsage();
-        store.setLimitBytes(Math.min(store.getLimitBytes(), usage.requestedBytes()));
+        store.reduceLimit(usage.requestedBytes());
         UpdateRequest request = new UpdateRequest(usage);
         pendingRequest = request;
         outdated = false;
@@ -175,10 +179,12 @@ final class GrantRequester {
 
     private final class UpdateRequest extends Request {
         private final GrantRequest usage;
+        private final long expiryNanos = System.nanoTime() + GrantRequest.VALIDITY_NANOS;
 
         UpdateRequest(GrantRequest usage) {
             super(MessageType.UPDATE_GRANT, usage.encode());
             this.usage = usage;
+            flags = FrameHeader.EXPIRING;
         }
 
         @Override
@@ -189,7 +195,7 @@ final class GrantRequester {
                 boolean raised = grantedBytes >= usage.requestedBytes() || grantedBytes > store.getLimitBytes();
                 retryNanos = System.nanoTime() + (raised ? 0 : RETRY_NANOS);
                 denied = !raised && !store.hasRoom(usage.allocatedBytes(), grantedBytes);
-                store.setLimitBytes(grantedBytes);
+                store.setGrant(grantedBytes, expiryNanos);
                 reportedUsage = body;
                 if (outdated) {
                     submitChangedUsage();

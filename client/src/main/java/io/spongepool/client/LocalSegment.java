@@ -1,5 +1,6 @@
 package io.spongepool.client;
 
+import io.spongepool.protocol.InitialGrant;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -15,6 +16,11 @@ final class LocalSegment {
     static final int PAGE_BYTES = 4096;
 
     private static final int MIN_BACKGROUND_PAGES = 2048;
+
+    /** A check of the free space covers the growth by these bytes within this time. */
+    private static final int SPACE_CHECK_BYTES = 512 << 10;
+
+    private static final long SPACE_CHECK_NANOS = 10_000_000;
 
     final int maxPageCount;
 
@@ -34,7 +40,11 @@ final class LocalSegment {
     /** Set after a failed write. The pages in use stay readable. */
     volatile boolean failed;
 
+    /** Set once the file system is near its reserve. The file then gets no further pages. */
+    volatile boolean full;
+
     private final File path;
+    private final long reserveBytes;
     private final RandomAccessFile file;
     private final ReentrantLock lock = new HeapSafeLock();
     private final BitSet freePages = new BitSet();
@@ -45,12 +55,20 @@ final class LocalSegment {
     /** The offset of {@link #file}, or -1 after an error. */
     private long fileOffset;
 
+    /** The end of the written bytes, the end that the last check of the free space covers, and its time. */
+    private long writtenEndOffset;
+
+    private long checkedEndOffset;
+    private long checkNanos;
+
     /**
      * Creates the file. A {@code shared} one keeps its secret name and is writable for the node, which truncates it when
-     * the session ends: a child process that native code has started may have inherited the descriptor.
+     * the session ends: a child process that native code has started may have inherited the descriptor. A write
+     * fails if it would leave less than a positive {@code reserveBytes} free.
      */
-    LocalSegment(File path, int maxPageCount, boolean shared) throws IOException {
+    LocalSegment(File path, int maxPageCount, boolean shared, long reserveBytes) throws IOException {
         this.path = path;
+        this.reserveBytes = reserveBytes;
         this.maxPageCount = maxPageCount;
         file = new RandomAccessFile(path, "rw");
         if (shared) {
@@ -60,6 +78,11 @@ final class LocalSegment {
         } else {
             path.delete();
         }
+    }
+
+    /** Returns whether a file system with {@code freeBytes} takes new pages. The node fills the rest, as it can count exactly. */
+    static boolean hasRoom(long freeBytes, long reserveBytes) {
+        return reserveBytes == 0 || freeBytes - reserveBytes >= InitialGrant.MIN_FREE_BYTES;
     }
 
     /** XFS allocates as much again ahead of writes that extend a file, and keeps that while the file is open. */
@@ -98,7 +121,7 @@ final class LocalSegment {
     int allocatePages(int startPage, int maxCount, long maxGrowthCount) {
         int endPage = freePages.nextClearBit(startPage);
         if (endPage >= pageCount) {
-            endPage = (int) Math.min(maxPageCount, Math.max(startPage + 1, pageCount + maxGrowthCount));
+            endPage = (int) Math.min(maxPageCount, Math.max(startPage + 1, pageCount + (full ? 0 : maxGrowthCount)));
         }
         endPage = Math.min(endPage, startPage + maxCount);
         // Extends the set before any change, so that neither this method nor freePages fails halfway.
@@ -135,9 +158,11 @@ final class LocalSegment {
     void writeBytes(long offset, byte[] source, int index, int length) throws IOException {
         lock.lock();
         try {
+            checkFreeSpace(offset + length, length);
             seekTo(offset);
             file.write(source, index, length);
             fileOffset = offset + length;
+            writtenEndOffset = Math.max(writtenEndOffset, fileOffset);
         } finally {
             lock.unlock();
         }
@@ -184,6 +209,22 @@ final class LocalSegment {
 
     private static int alignPage(int page, long filePage, int alignment) {
         return page + (int) ((filePage - page) & (alignment - 1));
+    }
+
+    /** A grant is one figure for all disks, and other writers may have filled this one since the pages were allocated. */
+    private void checkFreeSpace(long endOffset, int length) throws IOException {
+        if (reserveBytes == 0
+                || endOffset <= writtenEndOffset
+                || (endOffset <= checkedEndOffset && System.nanoTime() - checkNanos < SPACE_CHECK_NANOS)) {
+            return;
+        }
+        checkNanos = System.nanoTime();
+        long freeBytes = path.getAbsoluteFile().getParentFile().getUsableSpace();
+        if (freeBytes - length < reserveBytes) {
+            throw new IOException("A write of " + length + " bytes would take the node's disk.reserve");
+        }
+        full = full || !hasRoom(freeBytes, reserveBytes);
+        checkedEndOffset = endOffset + (full ? 0 : SPACE_CHECK_BYTES);
     }
 
     private void seekTo(long offset) throws IOException {

@@ -50,6 +50,9 @@ final class LocalStore {
     private static final long WRITER_IDLE_NANOS = 20_000_000;
     private static final long FAILURE_BACKOFF_NANOS = 1_000_000_000;
 
+    /** The node updates its grant file at this interval. */
+    private static final long INITIAL_VALIDITY_NANOS = 1_000_000_000;
+
     /** How far a request for a grant is ahead of the allocated bytes, for each concurrent writer. */
     private static final long MIN_GRANT_STEP_BYTES = 16 << 20;
 
@@ -73,6 +76,9 @@ final class LocalStore {
     private final AtomicLong createdSegmentCount = new AtomicLong();
     private final ArrayList<LocalSegment> segments = new ArrayList<>();
     private volatile long limitBytes;
+    private volatile long expiryNanos = System.nanoTime() + INITIAL_VALIDITY_NANOS;
+    private volatile boolean usesNodePath;
+    private volatile long reserveBytes;
     private volatile long maxBytes;
     private volatile long allocatedBytes;
     private volatile long failureNanos = System.nanoTime() - FAILURE_BACKOFF_NANOS;
@@ -108,8 +114,42 @@ final class LocalStore {
         return Math.min(limitBytes, maxBytes);
     }
 
-    void setLimitBytes(long bytes) {
-        limitBytes = bytes;
+    synchronized void reduceLimit(long bytes) {
+        limitBytes = Math.min(limitBytes, bytes);
+    }
+
+    /** A grant that has expired before its arrival can only reduce the limit. */
+    synchronized void setGrant(long bytes, long newExpiryNanos) {
+        if (System.nanoTime() - newExpiryNanos < 0) {
+            limitBytes = bytes;
+            expiryNanos = newExpiryNanos;
+        } else {
+            reduceLimit(bytes);
+        }
+    }
+
+    void recordNodePathUse() {
+        usesNodePath = true;
+    }
+
+    /**
+     * Gives up the unused part of an expired grant, whose space the node may have given to others. A spill that has not
+     * needed the node keeps what a new session would get, so that it never waits for the node.
+     */
+    void applyExpiry() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - expiryNanos < 0) {
+            return;
+        }
+        InitialGrant grant = InitialGrant.readFile(socket);
+        long publishedBytes = grant.equals(InitialGrant.NONE) ? initialBytes : grant.bytes();
+        synchronized (this) {
+            if (nowNanos - expiryNanos >= 0) {
+                limitBytes = InitialGrant.computeRemainingBytes(
+                        limitBytes, allocatedBytes, usesNodePath ? 0 : publishedBytes);
+                expiryNanos = nowNanos + INITIAL_VALIDITY_NANOS;
+            }
+        }
     }
 
     long getAllocatedBytes() {
@@ -165,6 +205,7 @@ final class LocalStore {
      */
     @Nullable
     LocalExtent allocateExtent(@Nullable LocalExtent previous, long position, int maxPageCount, boolean small) {
+        applyExpiry();
         LocalSegment ownSegment = previous != null && canContinueIn(previous.segment) ? previous.segment : null;
         boolean dedicated = ownSegment == null && !small && needsDedicatedSegment(position);
         LocalExtent extent = dedicated ? null : allocatePages(ownSegment, position, maxPageCount, small);
@@ -398,7 +439,10 @@ final class LocalStore {
 
     /** Only its own file changes a dedicated segment, so that file's writer needs no monitor here. */
     private static boolean canContinueIn(LocalSegment segment) {
-        return segment.dedicated && !segment.failed && segment.pageCount + MAX_ALIGNED_PAGES <= segment.maxPageCount;
+        return segment.dedicated
+                && !segment.failed
+                && !segment.full
+                && segment.pageCount + MAX_ALIGNED_PAGES <= segment.maxPageCount;
     }
 
     private boolean needsDedicatedSegment(long position) {
@@ -420,7 +464,7 @@ final class LocalStore {
     }
 
     private long getSmallFileReserveBytes() {
-        return Math.min(initialBytes, maxBytes) / 8;
+        return Math.min(initialBytes, maxBytes) / InitialGrant.SMALL_FILE_DIVISOR;
     }
 
     private void chargeBuffers(LocalFile file, long bytes) {
@@ -446,6 +490,7 @@ final class LocalStore {
                 return segment;
             }
             if (mayGrow
+                    && !segment.full
                     && segment.pageCount + alignment <= segment.maxPageCount
                     && (growable == null || segment.writerThreadId == threadId)) {
                 growable = segment;
@@ -463,15 +508,20 @@ final class LocalStore {
         InitialGrant grant = InitialGrant.readFile(socket);
         List<String> directories = grant.equals(InitialGrant.NONE) ? lastDirectories : grant.directories();
         lastDirectories = directories;
+        long minFreeBytes = InitialGrant.readReserveBytes(socket, reserveBytes);
+        reserveBytes = minFreeBytes;
         // The kernel limits the dirty pages of each disk, so even a small spill is spread over all of them.
         long minBytes = Math.max(MIN_SEGMENT_BYTES, FIRST_SEGMENTS_BYTES / Math.max(1, directories.size()));
         long bytes = Math.max(minBytes, Math.min(MAX_SEGMENT_BYTES, allocatedBytes / 6));
         int pageCount = (int) (Long.highestOneBit(bytes) / PAGE_BYTES);
-        boolean accessible = false;
+        // The temporary directory is probably on one of the withdrawn disks.
+        boolean accessible = directories.isEmpty() && minFreeBytes > 0;
         for (int count = 0; count < directories.size(); count++) {
             String directory =
                     directories.get(Math.floorMod(namePrefix.hashCode() + number + count, directories.size()));
-            LocalSegment segment = tryCreateSegment(new File(directory, name), pageCount, true);
+            LocalSegment segment = LocalSegment.hasRoom(new File(directory).getUsableSpace(), minFreeBytes)
+                    ? tryCreateSegment(new File(directory, name), pageCount, true, minFreeBytes)
+                    : null;
             if (segment != null) {
                 segment.dedicated = dedicated;
                 // A small spill has one segment, and is spared the look-up of the file system.
@@ -508,16 +558,17 @@ final class LocalStore {
             // Null without a free descriptor.
             String[] names = directory.list();
             return restricted && names != null && names.length == 0
-                    ? tryCreateSegment(new File(directory, "segment"), pageCount, false)
+                    ? tryCreateSegment(new File(directory, "segment"), pageCount, false, 0)
                     : null;
         } finally {
             directory.delete();
         }
     }
 
-    private static @Nullable LocalSegment tryCreateSegment(File path, int pageCount, boolean shared) {
+    private static @Nullable LocalSegment tryCreateSegment(
+            File path, int pageCount, boolean shared, long reserveBytes) {
         try {
-            return new LocalSegment(path, pageCount, shared);
+            return new LocalSegment(path, pageCount, shared, reserveBytes);
         } catch (IOException e) {
             return null; // As in a container that does not mount the directory.
         }

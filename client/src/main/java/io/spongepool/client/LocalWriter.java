@@ -107,6 +107,7 @@ final class LocalWriter {
         StackProbe.requireCallStack();
         int count = 0;
         while (true) {
+            session.store.applyExpiry();
             long limitBytes = session.store.getLimitBytes();
             count += file.appendBytes(source, offset + count, length - count, crc, last);
             if (count == length) {
@@ -114,6 +115,7 @@ final class LocalWriter {
                 return count;
             }
             if (!awaitGrantAbove(limitBytes)) {
+                session.store.recordNodePathUse();
                 return count;
             }
         }

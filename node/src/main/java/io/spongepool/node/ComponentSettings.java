@@ -30,7 +30,6 @@ final class ComponentSettings {
                 config.getShortCircuitBytes() > 0,
                 config.get(Settings.DISK_DIRECTORIES),
                 config.get(Settings.DISK_RESERVE),
-                config.get(Settings.DISK_MAX_LEND_PERCENT),
                 createDiskSettings(config).writeBackDelay());
     }
 

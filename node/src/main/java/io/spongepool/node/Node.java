@@ -6,7 +6,6 @@ import io.spongepool.core.disk.SegmentStore;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.owner.ledger.LeaseRenewer;
 import io.spongepool.core.port.Environment;
-import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
@@ -72,6 +71,7 @@ import org.slf4j.LoggerFactory;
 /** Connects the state machines to storage, the network and the servers, and orders their start and stop. */
 final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final int RESERVED_STAGING_CHUNKS = 8;
 
     private final NodeConfig config;
     private final PidFile pidFile;
@@ -126,7 +126,7 @@ final class Node {
         MappedMetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
         metadataLog.setCopier(registerResource(new LogCopier(memoryDirectory, workingDirectories, disks::isAttached)));
 
-        MemoryStore localMemory = MappedMemoryStore.openLocal(memoryFiles, workers, core);
+        MappedMemoryStore localMemory = MappedMemoryStore.openLocal(memoryFiles, workers, core);
 
         NodeCore nodeCore = new NodeCore(
                 identity.getNodeInfo(),
@@ -159,8 +159,18 @@ final class Node {
         LocalSettings localSettings = ComponentSettings.createLocalSettings(config);
         GrantPublisher grantPublisher =
                 new GrantPublisher(localSettings, nodeCore.getGrantService(), disk, disks::isAttached, core);
-        startCore(nodeCore, memoryDirectory);
+        startCore(
+                () -> {
+                    nodeCore.start();
+                    grantPublisher.restoreUsage();
+                },
+                memoryDirectory);
         earlyRenewer.close();
+        // Without a disk, staging cannot move when another process fills the tmpfs.
+        long reservedStagingBytes = diskDirectories.isEmpty()
+                ? Math.min(config.getStagingBytes(), (long) RESERVED_STAGING_CHUNKS * config.getChunkBytes())
+                : 0;
+        localMemory.tryReserveMemory(reservedStagingBytes);
         PathRecord paths = PathRecord.create(config, metadataLog.getStarted());
         paths.writeFiles(disks::isAttached);
 
@@ -215,6 +225,7 @@ final class Node {
                         seedFile::restoreFile,
                         mounts::restoreFile,
                         markers::restoreFiles,
+                        () -> localMemory.tryReserveMemory(reservedStagingBytes),
                         paths::restoreFiles,
                         pidFile::restoreFile));
         addProblemSource(fileKeeper::listProblems);
@@ -249,9 +260,9 @@ final class Node {
     }
 
     /** A failed replay leaves partial state, so the process exits and its next start finds an empty log. */
-    private void startCore(NodeCore nodeCore, Path memoryDirectory) throws IOException {
+    private void startCore(Runnable start, Path memoryDirectory) throws IOException {
         try {
-            CompletableFuture.runAsync(nodeCore::start, core).join();
+            CompletableFuture.runAsync(start, core).join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof UncheckedIOException error
                     && error.getCause() instanceof CorruptLogException cause) {

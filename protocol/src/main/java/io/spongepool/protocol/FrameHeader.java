@@ -27,6 +27,9 @@ public final class FrameHeader {
     /** The client reads the new segment through a descriptor, so the node may truncate it. Older nodes ignore this. */
     public static final int UNMAPPED = 32;
 
+    /** The client uses the requested grant only for {@link GrantRequest#VALIDITY_NANOS}. Older nodes ignore this. */
+    public static final int EXPIRING = 64;
+
     private final MessageType type;
     private final int flags;
     private final int bodyLength;

@@ -10,6 +10,9 @@ public final class GrantRequest {
     /** The limit of each field, which keeps sums over all sessions from overflowing. */
     public static final long MAX_VALUE = 1L << 50;
 
+    /** How long a grant with {@link FrameHeader#EXPIRING} is valid, from the time at which its request was sent. */
+    public static final long VALIDITY_NANOS = 3_000_000_000L;
+
     static final int BYTES = 6 * Long.BYTES;
 
     private final long allocatedBytes;

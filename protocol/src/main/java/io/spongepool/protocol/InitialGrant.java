@@ -21,6 +21,12 @@ public final class InitialGrant {
     /** The most that a session keeps in {@code java.io.tmpdir}, if it can use none of the node's directories. */
     public static final long MAX_TEMPORARY_BYTES = 4 << 20;
 
+    /** A session keeps this part of the initial grant for small files. */
+    public static final int SMALL_FILE_DIVISOR = 8;
+
+    /** Segment files grow only on a file system that has this much free space above its reserve. */
+    public static final long MIN_FREE_BYTES = 64 << 20;
+
     private static final String HEADER = "spongepool-grant 1";
     private static final int MAX_FILE_BYTES = 1 << 20;
 
@@ -36,11 +42,15 @@ public final class InitialGrant {
         return new File(socket + ".grant");
     }
 
+    /** Returns the file that has {@code disk.reserve} in bytes. Clients of 0.2.0 would misread it in the grant file. */
+    public static File getReserveFile(Path socket) {
+        return new File(socket + ".reserve");
+    }
+
     /** Returns {@link #NONE} if the node has published nothing that this version can read. */
     public static InitialGrant readFile(Path socket) {
-        try (InputStream input = new FileInputStream(getFile(socket))) {
-            byte[] text = new byte[Math.min(MAX_FILE_BYTES, input.available())];
-            String[] lines = new String(text, 0, Math.max(0, input.read(text)), StandardCharsets.UTF_8).split("\n", 0);
+        try {
+            String[] lines = readLines(getFile(socket));
             return lines.length < 2 || !lines[0].equals(HEADER)
                     ? NONE
                     : new InitialGrant(
@@ -50,6 +60,21 @@ public final class InitialGrant {
             // The latter is a bad number, or the same OutOfMemoryError from a read and the close.
             return NONE;
         }
+    }
+
+    /** Returns the bytes that tasks leave free on each file system, or {@code defaultBytes} if the node does not say. */
+    public static long readReserveBytes(Path socket, long defaultBytes) {
+        try {
+            String[] lines = readLines(getReserveFile(socket));
+            return lines.length == 0 ? defaultBytes : Math.max(0, Long.parseLong(lines[0]));
+        } catch (IOException | IllegalArgumentException e) {
+            return defaultBytes;
+        }
+    }
+
+    /** Returns what remains of an expired grant of {@code limitBytes}, while a new session would get {@code initialBytes}. */
+    public static long computeRemainingBytes(long limitBytes, long allocatedBytes, long initialBytes) {
+        return Math.min(limitBytes, Math.max(initialBytes, allocatedBytes + initialBytes / SMALL_FILE_DIVISOR));
     }
 
     /** Returns the start of the names of a session's segment files. A secret follows it. */
@@ -69,5 +94,12 @@ public final class InitialGrant {
 
     public List<String> directories() {
         return directories;
+    }
+
+    private static String[] readLines(File file) throws IOException {
+        try (InputStream input = new FileInputStream(file)) {
+            byte[] text = new byte[Math.min(MAX_FILE_BYTES, input.available())];
+            return new String(text, 0, Math.max(0, input.read(text)), StandardCharsets.UTF_8).split("\n", 0);
+        }
     }
 }

@@ -128,7 +128,11 @@ final class SimulatedClient {
 
     /** The simulated task writes no files of its own, so this only changes the node's accounting. */
     void updateGrant(GrantRequest request, Callback<Long> callback) {
-        node.execute(core -> core.getGrantService().updateGrant(descriptor.id(), request, callback));
+        updateGrant(request, false, callback);
+    }
+
+    void updateGrant(GrantRequest request, boolean expiring, Callback<Long> callback) {
+        node.execute(core -> core.getGrantService().updateGrant(descriptor.id(), request, expiring, callback));
     }
 
     void delete(long fileId) {

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Failure;
+import io.spongepool.core.api.GrantService;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Metric;
 import io.spongepool.protocol.GrantRequest;
+import io.spongepool.protocol.SessionId;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
@@ -24,6 +26,7 @@ class GrantTest {
     private static final int MEBIBYTE = 1 << 20;
     private static final long POOL_BYTES = 64 * MEBIBYTE;
     private static final long DISK_BYTES = 4096L * MEBIBYTE;
+    private static final long QUOTA_BYTES = 64 * MEBIBYTE;
 
     private record Settings(long linkMebibytesPerSecond, int directoryCount, String condition) implements CoreSettings {
         @Override
@@ -49,6 +52,11 @@ class GrantTest {
         @Override
         public boolean isTierOrderStrict() {
             return condition.equals("strict");
+        }
+
+        @Override
+        public long getUserTotalQuotaBytes() {
+            return condition.equals("user-quota") ? QUOTA_BYTES : Long.MAX_VALUE;
         }
 
         @Override
@@ -151,6 +159,69 @@ class GrantTest {
         long expectedBytes = reports ? DISK_BYTES : DISK_BYTES - grantedBytes;
         assertThat(offset - node.getStatus().get(Metric.STAGING_BYTES))
                 .isBetween(expectedBytes - expectedBytes / 100, expectedBytes + MEBIBYTE);
+    }
+
+    @Test
+    void reclaimsExpiredGrantExceptForUnreportedBytes() {
+        SimulatedNode node = startNode(new Settings(4, 1, "-"));
+        SimulatedClient pausedClient = new SimulatedClient(node, 1, GrantTest::rejectFailure);
+        long unreportedBytes = 100 * MEBIBYTE;
+        pausedClient.updateGrant(new GrantRequest(0, 0, 0, 0, DISK_BYTES / 4, 0), true, ignoreGrant());
+        queue.runFor(4 * SECOND);
+        measureSessions(node, unreportedBytes);
+        assertThat(node.getStatus().get(Metric.LOCAL_MEMORY_BYTES)).isEqualTo(DISK_BYTES / 4);
+
+        queue.runFor(2 * SECOND);
+        measureSessions(node, unreportedBytes);
+
+        assertThat(node.getStatus().get(Metric.LOCAL_MEMORY_BYTES)).isEqualTo(unreportedBytes);
+        queue.runFor(2 * SECOND);
+        assertThat(node.getStatus().get(Metric.DISK_AVAILABLE_BYTES)).isGreaterThan(DISK_BYTES * 9 / 10);
+    }
+
+    @ParameterizedTest(name = "the other tasks {0}")
+    @CsvSource({"report every second, true", "are paused, false"})
+    void reclaimsUnusedGrantsBeforeRefusingAppendAtQuota(String name, boolean reports) {
+        SimulatedNode node = startNode(new Settings(4, 1, "user-quota"));
+        for (int processId = 2; processId < 50; processId++) {
+            SimulatedClient client = new SimulatedClient(node, processId, GrantTest::rejectFailure);
+            for (int second = 0; second < (reports ? 200 : 1); second++) {
+                queue.schedule(
+                        second * SECOND + processId,
+                        () -> client.updateGrant(new GrantRequest(0, 0, 0, 0, QUOTA_BYTES, 0), true, ignoreGrant()));
+            }
+        }
+        for (int second = 0; second < 200; second++) {
+            queue.schedule(second * SECOND, () -> node.execute(core -> measureSessions(core.getGrantService(), 0)));
+        }
+        queue.runFor(SECOND);
+
+        SimulatedClient writer = new SimulatedClient(node, 1, GrantTest::rejectFailure);
+        List<Failure> failures = new ArrayList<>();
+        long offset = 0;
+        for (; failures.isEmpty(); offset += MEBIBYTE) {
+            writer.append(0, offset, MEBIBYTE, false, Callback.of(unused -> {}, failures::add));
+            assertThat(queue.runUntil(() -> !writer.hasPendingRequests(), 10 * SECOND))
+                    .isTrue();
+        }
+
+        assertThat(offset - MEBIBYTE).isEqualTo(QUOTA_BYTES);
+        assertThat(failures.get(0).message()).contains("quota.user-total");
+    }
+
+    private void measureSessions(SimulatedNode node, long bytes) {
+        node.execute(core -> measureSessions(core.getGrantService(), bytes));
+        queue.runFor(SECOND / 5);
+    }
+
+    private static void measureSessions(GrantService grants, long bytes) {
+        for (SessionId id : grants.listUnmeasuredSessionIds()) {
+            grants.setMeasuredBytes(id, bytes);
+        }
+    }
+
+    private static Callback<Long> ignoreGrant() {
+        return Callback.of(unused -> {}, GrantTest::rejectFailure);
     }
 
     private SimulatedNode startNode(Settings settings) {

@@ -121,7 +121,11 @@ public final class LocalCluster implements AutoCloseable {
         for (LocalNode node : nodes) {
             deleteContents(node.getDiskDirectory());
             for (Path path : List.of(
-                    node.getMemoryLink(), node.getSocket(), Path.of(node.getSocket() + ".grant"), node.getPidFile())) {
+                    node.getMemoryLink(),
+                    node.getSocket(),
+                    Path.of(node.getSocket() + ".grant"),
+                    Path.of(node.getSocket() + ".reserve"),
+                    node.getPidFile())) {
                 Files.deleteIfExists(path);
             }
         }

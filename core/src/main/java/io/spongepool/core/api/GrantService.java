@@ -10,8 +10,17 @@ public interface GrantService {
     /** Returns what a new session may use without asking. */
     long getInitialGrantBytes();
 
-    /** Records a session's usage. The result is its new grant, which replaces the previous one. */
-    void updateGrant(SessionId id, GrantRequest request, Callback<Long> callback);
+    /**
+     * Records a session's usage. The result is its new grant, which replaces the previous one. An {@code expiring} grant
+     * is used only for {@link GrantRequest#VALIDITY_NANOS}.
+     */
+    void updateGrant(SessionId id, GrantRequest request, boolean expiring, Callback<Long> callback);
+
+    /** Returns the sessions whose files may have bytes that are not counted, as after a restart or the expiry of a grant. */
+    List<SessionId> listUnmeasuredSessionIds();
+
+    /** Records the size of a session's files, measured after {@link #listUnmeasuredSessionIds} has listed it. */
+    void setMeasuredBytes(SessionId id, long bytes);
 
     List<SessionId> listSessionIds();
 

@@ -5,20 +5,54 @@ import io.spongepool.core.port.SegmentFiles;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The space of one file system, which several directories may share. */
+/**
+ * The space of one file system, which several directories may share. Samples lag behind writes and deletes, so it keeps
+ * a lower bound for new slots, and an upper bound that a refusal waits for. See journal/delete-does-not-make-room.md.
+ */
 final class FileSystemSpace {
     /** Covers the kernel's write-back delay and the commit interval of btrfs, 30 s each. */
     private static final long MAX_LAG_NANOS = 70 * Durations.SECOND;
 
+    /** Covers a truncation in the background, and the removal of a dead task's files. */
+    private static final long DELETE_NANOS = 3 * Durations.SECOND;
+
+    /** Further deletes extend {@link #expectedBytes} up to this time, so that it cannot hide other jobs' writes. */
+    private static final long MAX_EXPECTATION_NANOS = 10 * Durations.SECOND;
+
+    /** With tasks' files, another sample is taken once slots have taken this part of the available space. */
+    private static final int SAMPLE_DIVISOR = 4;
+
+    /** When a completed commit had started, and {@link #getAddedBytes} at that time. */
+    record Commit(long startNanos, long addedBytes) {}
+
+    /** The state before the system call of a sample. */
+    record SampleStart(long nanos, long occupiedBytes, long externalGrowthBytes, Commit commit) {}
+
     final List<Volume> volumes = new ArrayList<>();
     private final DiskContext context;
     private final boolean spaceLags;
-    /** The free space plus that of the node's segments. */
+
+    /** A lower bound on the free space plus that of the node's segments. */
     private long usableBytes;
+
+    /** The same figure as the last sample had it, and as it may be once the recent deletes show, or 0. */
+    private long sampledBytes;
+
+    private long expectedBytes;
+    private long firstDeleteNanos;
+    private long lastDeleteNanos;
+
+    /** The sums of all writes to segments, of all releases of their space, and of all growth of tasks' files. */
+    private long writtenBytes;
+
+    private long releasedBytes;
+    private long externalGrowthBytes;
 
     private long unlentBytes;
     private long externalBytes;
     private long lastExternalWriteNanos = Durations.NEVER;
+    private long sampledAvailableBytes;
+    private final Commit commit = new Commit(Durations.NEVER, 0);
 
     FileSystemSpace(DiskContext context, boolean spaceLags) {
         this.context = context;
@@ -26,11 +60,20 @@ final class FileSystemSpace {
     }
 
     long getAvailableBytes() {
-        return getBytesAbove(context.settings.reserveBytes());
+        return getBytesAbove(usableBytes, context.settings.reserveBytes());
     }
 
     long getLendableBytes() {
-        return getBytesAbove(Math.max(context.settings.reserveBytes(), unlentBytes));
+        return getBytesAbove(usableBytes, getLendReserveBytes());
+    }
+
+    /** Returns what {@link #getAvailableBytes} may be after the next samples. */
+    long getMaxAvailableBytes() {
+        return getBytesAbove(getMaxUsableBytes(), context.settings.reserveBytes());
+    }
+
+    long getMaxLendableBytes() {
+        return getBytesAbove(getMaxUsableBytes(), getLendReserveBytes());
     }
 
     /** Returns the space above the reserve that no file occupies. Unlike available space, it excludes freed slots. */
@@ -38,32 +81,85 @@ final class FileSystemSpace {
         return usableBytes - context.settings.reserveBytes() - sumOccupiedBytes();
     }
 
-    long sumOccupiedBytes() {
+    /** Returns whether the slots since the last sample could collide with writes that tasks have not reported yet. */
+    boolean needsSample() {
+        return externalBytes > 0
+                && sampledAvailableBytes - getAvailableBytes() > sampledAvailableBytes / SAMPLE_DIVISOR;
+    }
+
+    /** Sets the bytes of tasks' own files. Until a sample shows where they are, a change counts on each file system. */
+    void setExternalBytes(long bytes) {
+        long growthBytes = bytes - externalBytes;
+        externalBytes = bytes;
+        if (growthBytes > 0) {
+            usableBytes -= growthBytes;
+            expectedBytes = Math.max(0, expectedBytes - growthBytes);
+            externalGrowthBytes += growthBytes;
+            lastExternalWriteNanos = context.getNanos();
+        } else if (growthBytes < 0) {
+            recordDelete(-growthBytes);
+        }
+    }
+
+    void recordWrite(int bytes) {
+        writtenBytes += bytes;
+    }
+
+    SampleStart startSample() {
+        return new SampleStart(context.getNanos(), sumOccupiedBytes(), externalGrowthBytes, commit);
+    }
+
+    void addSample(SegmentFiles.Sample sample, SampleStart start) {
+        long occupiedBytes = sumOccupiedBytes();
+        // Released space is no longer occupied, and may not be free yet.
+        if (writtenBytes - occupiedBytes > releasedBytes) {
+            recordDelete(0);
+        }
+        releasedBytes = writtenBytes - occupiedBytes;
+        // Files grow and shrink during the call, and the smaller of the two sums does not overstate the space.
+        sampledBytes = sample.freeBytes() + Math.min(start.occupiedBytes(), occupiedBytes);
+        long newBytes = sampledBytes - (externalGrowthBytes - start.externalGrowthBytes());
+        // A rise counts only as far as recent writes, which may be both free and occupied, do not explain it.
+        long recentBytes = spaceLags
+                ? Math.min(sumRecentBytes(), getAddedBytes() - start.commit().addedBytes())
+                : 0;
+        // A fall counts only beyond the writes during the call, which may be neither free nor in the smaller sum.
+        long concurrentBytes = context.writer.getCopyingBytes() + Math.max(0, occupiedBytes - start.occupiedBytes());
+        usableBytes = Math.min(newBytes + concurrentBytes, Math.max(usableBytes, newBytes - recentBytes));
+        unlentBytes = sample.sizeBytes() / 100 * (100 - context.settings.maxUsagePercent());
+        sampledAvailableBytes = getAvailableBytes();
+        long visibleNanos =
+                spaceLags ? Math.max(start.commit().startNanos(), start.nanos() - MAX_LAG_NANOS) : start.nanos();
+        if (visibleNanos - lastDeleteNanos >= DELETE_NANOS
+                || visibleNanos - firstDeleteNanos >= MAX_EXPECTATION_NANOS) {
+            expectedBytes = 0;
+        }
+    }
+
+    private void recordDelete(long bytes) {
+        lastDeleteNanos = context.getNanos();
+        firstDeleteNanos = expectedBytes == 0 ? lastDeleteNanos : firstDeleteNanos;
+        expectedBytes = Math.max(expectedBytes, usableBytes) + bytes;
+    }
+
+    private long getAddedBytes() {
+        return writtenBytes + externalGrowthBytes;
+    }
+
+    private long getMaxUsableBytes() {
+        return Math.max(usableBytes, Math.max(sampledBytes, expectedBytes));
+    }
+
+    private long getLendReserveBytes() {
+        return Math.max(context.settings.reserveBytes(), unlentBytes);
+    }
+
+    private long sumOccupiedBytes() {
         long bytes = 0;
         for (Volume volume : volumes) {
             bytes += volume.occupiedBytes;
         }
         return bytes;
-    }
-
-    /** Sets the bytes of tasks' own files, any of which may be on this file system. */
-    void setExternalBytes(long bytes) {
-        if (spaceLags && bytes > externalBytes) {
-            usableBytes -= bytes - externalBytes;
-            lastExternalWriteNanos = context.getNanos();
-        }
-        externalBytes = bytes;
-    }
-
-    /** Files grow and shrink during the call, and the smaller of the two sums does not overstate the space. */
-    void addSample(SegmentFiles.Sample sample, long initialOccupiedBytes) {
-        long sampledBytes = sample.freeBytes() + Math.min(initialOccupiedBytes, sumOccupiedBytes());
-        // A rise counts only as far as recent writes, which may be both free and occupied, do not explain it.
-        long recentBytes = spaceLags ? sumRecentBytes() : 0;
-        // A fall counts only beyond the writes during the call, which may be neither free nor in the smaller sum.
-        long writtenBytes = context.writer.getCopyingBytes() + Math.max(0, sumOccupiedBytes() - initialOccupiedBytes);
-        usableBytes = Math.min(sampledBytes + writtenBytes, Math.max(usableBytes, sampledBytes - recentBytes));
-        unlentBytes = sample.sizeBytes() / 100 * (100 - context.settings.maxUsagePercent());
     }
 
     private long sumRecentBytes() {
@@ -76,8 +172,8 @@ final class FileSystemSpace {
                         .sum();
     }
 
-    private long getBytesAbove(long reserveBytes) {
-        long bytes = usableBytes - reserveBytes;
+    private long getBytesAbove(long totalBytes, long reserveBytes) {
+        long bytes = totalBytes - reserveBytes;
         for (Volume volume : volumes) {
             bytes -= volume.slotBytes;
         }

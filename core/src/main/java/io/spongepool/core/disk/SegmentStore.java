@@ -75,8 +75,17 @@ public final class SegmentStore implements DiskStore {
 
     /** Returns the directories whose page cache may be trusted with bytes that are not on the device yet. */
     public List<String> listTrustedDirectories() {
-        return context.volumes.stream()
-                .filter(volume -> volume.isHealthy() && !volume.isWriteThrough())
+        return listTrustedVolumes().stream()
+                .map(volume -> volume.files.getName())
+                .toList();
+    }
+
+    /** Returns those of the directories with {@code names} in which tasks should create their files. */
+    public List<String> selectTaskDirectories(Set<String> names) {
+        List<Volume> candidates = context.volumes.stream()
+                .filter(volume -> names.contains(volume.files.getName()))
+                .toList();
+        return TaskVolumes.selectVolumes(candidates).stream()
                 .map(volume -> volume.files.getName())
                 .toList();
     }
@@ -356,17 +365,31 @@ public final class SegmentStore implements DiskStore {
 
     @Override
     public long getAvailableBytes() {
-        return Math.min(getFileSystemBytes(), context.writer.getUnallocatedBytes());
+        return computeRoomBytes(FileSystemSpace::getAvailableBytes);
     }
 
     @Override
     public long getFileSystemBytes() {
-        return sumOverHealthySpaces(FileSystemSpace::getAvailableBytes);
+        return TaskVolumes.selectVolumes(listTrustedVolumes()).stream()
+                .map(volume -> volume.space)
+                .distinct()
+                .mapToLong(FileSystemSpace::getAvailableBytes)
+                .sum();
     }
 
     @Override
     public long getLendableBytes() {
-        return Math.min(sumOverHealthySpaces(FileSystemSpace::getLendableBytes), context.writer.getUnallocatedBytes());
+        return computeRoomBytes(FileSystemSpace::getLendableBytes);
+    }
+
+    @Override
+    public long getMaxAvailableBytes() {
+        return computeRoomBytes(FileSystemSpace::getMaxAvailableBytes);
+    }
+
+    @Override
+    public long getMaxLendableBytes() {
+        return computeRoomBytes(FileSystemSpace::getMaxLendableBytes);
     }
 
     @Override
@@ -494,6 +517,17 @@ public final class SegmentStore implements DiskStore {
                 segment.inactiveRanges.takeRanges().forEach(range -> segment.volume.files.activate(segment.id, range));
             }
         }
+    }
+
+    private List<Volume> listTrustedVolumes() {
+        return context.volumes.stream()
+                .filter(volume -> volume.isHealthy() && !volume.isWriteThrough())
+                .toList();
+    }
+
+    private long computeRoomBytes(ToLongFunction<FileSystemSpace> spaceBytes) {
+        long bytes = Math.min(sumOverHealthySpaces(spaceBytes), context.writer.getUnallocatedBytes());
+        return Math.max(0, bytes - context.writer.getDeferredBytes());
     }
 
     private long sumOverHealthyDevices(ToLongFunction<DeviceScheduler> value) {

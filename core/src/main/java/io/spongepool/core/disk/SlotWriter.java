@@ -76,6 +76,11 @@ final class SlotWriter {
     private final Map<Segment, Appender> appendersBySegment = new HashMap<>();
     private final Set<Appender> appendersWaitingForSpace = new LinkedHashSet<>();
     private final Set<Appender> appendersWaitingForTurn = new LinkedHashSet<>();
+
+    /** The writes for which only a later sample can show whether a directory has room. */
+    private final List<Request> deferredRequests = new ArrayList<>();
+
+    private long deferredBytes;
     private int lastVolumeIndex;
     private long externalBytes;
     private long copyingBytes;
@@ -109,6 +114,10 @@ final class SlotWriter {
         return copyingBytes;
     }
 
+    long getDeferredBytes() {
+        return deferredBytes;
+    }
+
     void setExternalBytes(long bytes) {
         externalBytes = bytes;
     }
@@ -132,6 +141,10 @@ final class SlotWriter {
     }
 
     void onTick() {
+        List<Request> requests = List.copyOf(deferredRequests);
+        deferredRequests.clear();
+        deferredBytes = 0;
+        requests.forEach(this::submitRequest);
         sealSegments(segment ->
                 context.getNanos() - segment.lastAppendNanos >= SEGMENT_IDLE_NANOS || isSpaceScarce(segment));
         resumeWrites();
@@ -163,9 +176,8 @@ final class SlotWriter {
 
     private void submitRequest(Request request) {
         int length = request.getSlotBytes();
-        Volume volume = request.failureCount() > context.volumes.size() || getUnallocatedBytes() < length
-                ? null
-                : selectVolume(length);
+        boolean permitted = request.failureCount() <= context.volumes.size() && getUnallocatedBytes() >= length;
+        Volume volume = permitted ? selectVolume(length) : null;
         if (volume == null) {
             rejectRequest(request);
             return;
@@ -186,9 +198,13 @@ final class SlotWriter {
         if (!appendersWaitingForSpace.contains(appender)) {
             startCopy(appender);
         }
+        volume.updateSpace();
     }
 
-    /** Returns the directory whose backlog is written soonest. One that is too full to lend goes last. */
+    /**
+     * Returns the directory whose backlog is written soonest. One that the slot would make too full to lend goes later,
+     * and one that is too full already goes last: admission adds up the remainders of the others.
+     */
     private @Nullable Volume selectVolume(int length) {
         Volume best = null;
         double bestSeconds = Double.MAX_VALUE;
@@ -197,7 +213,8 @@ final class SlotWriter {
             Volume volume = context.volumes.get(Math.floorMod(lastVolumeIndex + step, context.volumes.size()));
             double seconds =
                     (double) (volume.writeBack.getUnwrittenBytes() + length) / volume.device.getWriteBytesPerSecond()
-                            + (volume.space.getLendableBytes() < length ? Integer.MAX_VALUE : 0);
+                            + (volume.space.getLendableBytes() < length ? Integer.MAX_VALUE : 0)
+                            + (volume.space.getLendableBytes() == 0 ? Integer.MAX_VALUE : 0);
             if (volume.isHealthy() && volume.space.getAvailableBytes() >= length && seconds < bestSeconds) {
                 best = volume;
                 bestSeconds = seconds;
@@ -329,6 +346,7 @@ final class SlotWriter {
     private void finishCopy(Appender appender, Range range) {
         appender.copying = false;
         appender.segment.addOccupiedBytes(range.length());
+        appender.segment.volume.space.recordWrite(range.length());
         copyingBytes -= range.length();
     }
 

@@ -206,6 +206,15 @@ final class Volume {
         }
     }
 
+    /** Takes a sample between ticks, if the space is running out. */
+    void updateSpace() {
+        if (space.needsSample() && !checking && !isStalled()) {
+            FileSystemSpace.SampleStart start = space.startSample();
+            this.<SegmentFiles.Sample>runCheck(
+                    files::takeSample, sample -> space.addSample(sample, start), this::recordFailure);
+        }
+    }
+
     boolean isStalled() {
         return watchdogs.stream().anyMatch(Watchdog::isStalled);
     }
@@ -228,11 +237,11 @@ final class Volume {
     }
 
     private void takeSample() {
-        long initialOccupiedBytes = space.sumOccupiedBytes();
+        FileSystemSpace.SampleStart start = space.startSample();
         runCheck(
                 files::takeSample,
                 (SegmentFiles.Sample sample) -> {
-                    space.addSample(sample, initialOccupiedBytes);
+                    space.addSample(sample, start);
                     device.addSample(sample);
                     long probeBytes = Math.min(space.getAvailableBytes() / 4, context.writer.getUnoccupiedBytes());
                     if (isHealthy() && device.tryStartProbe(probeBytes)) {
@@ -280,7 +289,7 @@ final class Volume {
                     files::takeSample,
                     sample -> {
                         device.addSample(sample);
-                        space.addSample(sample, space.sumOccupiedBytes());
+                        space.addSample(sample, space.startSample());
                         listSegments(onListed);
                     },
                     this::recordFailure);
@@ -318,7 +327,7 @@ final class Volume {
         space = context.spacesById.computeIfAbsent(
                 attachment.fileSystemId(), unused -> new FileSystemSpace(context, attachment.spaceLags()));
         space.volumes.add(this);
-        space.addSample(attachment.sample(), space.sumOccupiedBytes());
+        space.addSample(attachment.sample(), space.startSample());
     }
 
     private <T> void runCheck(Consumer<Callback<T>> call, Consumer<T> onSuccess, Consumer<Failure> onFailure) {

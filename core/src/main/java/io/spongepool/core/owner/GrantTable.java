@@ -21,13 +21,13 @@ import java.util.function.Consumer;
 
 /**
  * Grants the bytes that tasks write to their own files. Beyond a small initial grant, it grants what the node would keep in
- * local memory at once, or disk space too if the node has no faster path. Nothing is logged: clients report their usage again after a restart. See
+ * local memory at once, or disk space too if the node has no faster path. Nothing is logged: after a restart, the files are measured and clients report again. See
  * journal/short-circuit.md.
  */
 final class GrantTable implements GrantService {
     private static final long MAX_INITIAL_BYTES = 64 << 20;
     /** What a task that has stopped growing requests beyond its allocated bytes. */
-    private static final long MAX_SMALL_FILE_RESERVE_BYTES = MAX_INITIAL_BYTES / 8;
+    private static final long MAX_SMALL_FILE_RESERVE_BYTES = MAX_INITIAL_BYTES / InitialGrant.SMALL_FILE_DIVISOR;
 
     private static final long MIN_STEP_BYTES = 1 << 20;
 
@@ -35,6 +35,9 @@ final class GrantTable implements GrantService {
     private static final int POOL_DIVISOR = 8;
 
     private static final int DISK_DIVISOR = 16;
+
+    /** Initial grants are not charged, so those of all sessions together are at most this part of the free disk space. */
+    private static final int ALL_SESSIONS_DISK_DIVISOR = 2;
 
     /** Where own files are fastest, the node would put most of their bytes on the same disk, so they get more of it. */
     private static final int FAST_DISK_DIVISOR = 2;
@@ -48,8 +51,8 @@ final class GrantTable implements GrantService {
     /** A grant that is not used yet counts toward the quotas, so it is at most this part of each. */
     private static final int QUOTA_DIVISOR = 32;
 
-    /** Only the reply to a report can reduce a grant. A task reports every second while its usage changes. */
-    private static final long REPORT_TIMEOUT_NANOS = 5 * Durations.SECOND;
+    /** A task reports every second while its usage changes. After this time, it has stopped using an expiring grant. */
+    private static final long REPORT_TIMEOUT_NANOS = GrantRequest.VALIDITY_NANOS + 2 * Durations.SECOND;
 
     private final NodeContext context;
     private final CoreSettings settings;
@@ -82,31 +85,62 @@ final class GrantTable implements GrantService {
     }
 
     @Override
-    public void updateGrant(SessionId id, GrantRequest request, Callback<Long> callback) {
+    public void updateGrant(SessionId id, GrantRequest request, boolean expiring, Callback<Long> callback) {
         Session session = sessions.find(id);
         if (session == null) {
             callback.onFailure(SpillFrontend.createUnknownSessionFailure(id));
             return;
         }
         Grant grant = grants.computeIfAbsent(session, unused -> new Grant());
-        grant.lastReportNanos = context.getNanos();
+        grant.lastReportNanos = context.getRunningNanos();
+        grant.expiring = expiring;
         long writtenBytes = request.writtenBytes() - session.getTaskUsage().writtenBytes();
         if (writtenBytes > 0) {
             context.metrics.add(Metric.SHORT_CIRCUIT_BYTES_TOTAL, writtenBytes);
             context.metrics.add(Metric.APPENDED_BYTES_TOTAL, writtenBytes);
             grant.lastWriteNanos = context.getNanos();
         }
-        // The node cannot check the task's figure, so it believes no more than it could have granted.
-        grant.allocatedBytes =
-                Math.min(request.allocatedBytes(), Math.max(session.getGrantedBytes(), getSmallSpillPoolBytes()));
+        // The node cannot check the task's figure, so it believes no more than it has measured or could have granted.
+        grant.allocatedBytes = Math.min(
+                request.allocatedBytes(),
+                Math.max(Math.max(grant.allocatedBytes, grant.limitBytes), getSmallSpillPoolBytes()));
         session.setTaskUsage(request);
         session.setExpectedBytes(request.expectedBytes());
+        if (grant.expired) {
+            grant.expired = false;
+            grant.limitBytes =
+                    InitialGrant.computeRemainingBytes(grant.limitBytes, grant.allocatedBytes, getGuaranteedBytes());
+        }
         applyGrant(session, grant);
         grant.limitBytes = Math.min(request.requestedBytes(), computeMaxBytes(session, grant));
         grant.forSmallFiles = grant.limitBytes <= getGuaranteedBytes()
                 || request.requestedBytes() - request.allocatedBytes() <= MAX_SMALL_FILE_RESERVE_BYTES;
         applyGrant(session, grant);
         callback.onSuccess(grant.limitBytes);
+    }
+
+    @Override
+    public List<SessionId> listUnmeasuredSessionIds() {
+        return sessions.getSessions().stream()
+                .filter(this::needsMeasurement)
+                .map(session -> session.getDescriptor().id())
+                .toList();
+    }
+
+    @Override
+    public void setMeasuredBytes(SessionId id, long bytes) {
+        Session session = sessions.find(id);
+        if (session == null || !needsMeasurement(session)) {
+            return;
+        }
+        Grant grant = grants.computeIfAbsent(session, unused -> new Grant());
+        // A paused task may have written bytes that it has not reported.
+        long maxBytes = isSilent(grant)
+                ? GrantRequest.MAX_VALUE
+                : session.getTaskUsage().allocatedBytes();
+        grant.allocatedBytes = Math.max(grant.allocatedBytes, Math.min(bytes, maxBytes));
+        grant.expired |= isExpiryDue(grant);
+        applyGrant(session, grant);
     }
 
     @Override
@@ -126,16 +160,34 @@ final class GrantTable implements GrantService {
         grants.forEach(this::applyGrant);
     }
 
+    private boolean needsMeasurement(Session session) {
+        Grant grant = grants.get(session);
+        return grant == null
+                || grant.lastReportNanos == Durations.NEVER
+                || isExpiryDue(grant)
+                || grant.allocatedBytes < session.getTaskUsage().allocatedBytes();
+    }
+
+    private boolean isExpiryDue(Grant grant) {
+        return grant.expiring && !grant.expired && isSilent(grant);
+    }
+
+    private boolean isSilent(Grant grant) {
+        return context.getRunningNanos() - grant.lastReportNanos > REPORT_TIMEOUT_NANOS;
+    }
+
     /** Returns what a session gets although large spills have filled the pool. Small spills may overfill it by a quarter. */
     private long getGuaranteedBytes() {
         long poolBytes = getSmallSpillPoolBytes();
         long usedBytes = areOwnFilesFastest(0) ? 0 : totalBytes.memoryBytes();
         long bytes = Math.min(
                 poolBytes / POOL_DIVISOR, Math.max(MIN_STEP_BYTES, (poolBytes + poolBytes / 4 - usedBytes) / 2));
+        int diskDivisor = Math.max(
+                DISK_DIVISOR, ALL_SESSIONS_DISK_DIVISOR * sessions.getSessions().size());
         bytes = Math.min(
                 bytes,
                 settings.getDirectoryCount() > 0
-                        ? capacity.getDiskFreeBytes() / DISK_DIVISOR
+                        ? capacity.getDiskFreeBytes() / diskDivisor
                         : InitialGrant.MAX_TEMPORARY_BYTES);
         bytes = Math.min(bytes, Math.min(MAX_INITIAL_BYTES, getSmallestQuotaBytes() / QUOTA_DIVISOR));
         // Rounded, so that the published figure seldom changes.
@@ -150,6 +202,9 @@ final class GrantTable implements GrantService {
     }
 
     private long computeMaxBytes(Session session, Grant grant) {
+        if (quota.isRevokingGrant(session)) {
+            return grant.allocatedBytes;
+        }
         long roomBytes = getRoomBytes(session);
         long keptBytes =
                 capacity.isRevokingGrants() ? Math.min(grant.limitBytes, grant.allocatedBytes) : grant.limitBytes;
@@ -159,7 +214,10 @@ final class GrantTable implements GrantService {
         }
         long quotaRoomBytes = Math.min(quota.getRoomBytes(session), session.getMemoryQuotaRoomBytes(settings));
         bytes = Math.min(
-                bytes, session.getGrantedBytes() + Math.min(GrantRequest.MAX_VALUE, Math.max(0, quotaRoomBytes)));
+                bytes,
+                Math.max(
+                        grant.allocatedBytes,
+                        session.getGrantedBytes() + Math.min(GrantRequest.MAX_VALUE, quotaRoomBytes)));
         bytes = Math.min(bytes, grant.allocatedBytes + getSmallestQuotaBytes() / QUOTA_DIVISOR);
         return Math.min(bytes, settings.getShortCircuitBytes());
     }
@@ -197,19 +255,19 @@ final class GrantTable implements GrantService {
     }
 
     private void applyGrant(Session session, Grant grant) {
-        long grantedBytes = Math.max(grant.allocatedBytes, grant.limitBytes);
-        session.setGrantedBytes(grantedBytes);
+        long grantedBytes = Math.max(grant.allocatedBytes, grant.expired ? 0 : grant.limitBytes);
+        boolean irrevocable = !grant.expiring && isSilent(grant);
+        session.setGrantedBytes(grantedBytes, irrevocable ? 0 : grantedBytes - grant.allocatedBytes);
         // Most sessions never use what they keep for small files.
         long memoryBytes = grant.forSmallFiles ? grant.allocatedBytes : grantedBytes;
         boolean onDisk = context.getNanos() - grant.lastWriteNanos > writeBackNanos;
-        boolean silent = context.getNanos() - grant.lastReportNanos > REPORT_TIMEOUT_NANOS;
         setCharge(
                 grant,
                 new TaskBytes(
                         memoryBytes,
                         grant.allocatedBytes,
                         memoryBytes - (onDisk ? grant.allocatedBytes : 0),
-                        silent ? memoryBytes - grant.allocatedBytes : 0));
+                        irrevocable ? memoryBytes - grant.allocatedBytes : 0));
     }
 
     private void setCharge(Grant grant, TaskBytes charge) {
@@ -223,7 +281,7 @@ final class GrantTable implements GrantService {
     private void removeGrant(Session session) {
         Grant grant = grants.remove(session);
         if (grant != null) {
-            session.setGrantedBytes(0);
+            session.setGrantedBytes(0, 0);
             setCharge(grant, TaskBytes.ZERO);
         }
     }
@@ -232,7 +290,14 @@ final class GrantTable implements GrantService {
         long limitBytes;
         long allocatedBytes;
         long lastWriteNanos = Durations.NEVER;
-        long lastReportNanos;
+        long lastReportNanos = Durations.NEVER;
+
+        /** False for a client of 0.2.0, whose grant only the reply to a report can reduce. */
+        boolean expiring;
+
+        /** Whether the files were measured after the expiry, so that {@link #limitBytes} no longer counts. */
+        boolean expired;
+
         boolean forSmallFiles = true;
         TaskBytes charge = TaskBytes.ZERO;
     }

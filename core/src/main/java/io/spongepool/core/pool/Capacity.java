@@ -158,12 +158,12 @@ public final class Capacity {
         return subtractQueuedBytes(disk.getAvailableBytes());
     }
 
-    /** Returns whether only the repair reserve, queued writes and revocable grants keep out a new chunk, which then waits. */
+    /** Returns whether only the repair reserve, queued writes, revocable grants and late samples keep out a new chunk, which then waits. */
     public boolean isSpaceReserved() {
         int chunkBytes = context.settings.getChunkBytes();
         return getDiskFreeBytes() < chunkBytes
                 && !isFailing()
-                && disk.getAvailableBytes() - taskBytes.irrevocableBytes() >= chunkBytes;
+                && disk.getMaxAvailableBytes() - taskBytes.irrevocableBytes() >= chunkBytes;
     }
 
     /** Returns whether tasks lose their unused grants, because another node's chunk would not fit. */
@@ -171,12 +171,13 @@ public final class Capacity {
         return getLendableDiskBytes() < context.settings.getChunkBytes();
     }
 
-    /** Returns whether another node's chunk may fit once the grants are revoked. */
+    /** Returns whether another node's chunk may fit once the grants are revoked and the samples are current. */
     public boolean isLendableSpaceGranted() {
-        return taskBytes.getUnallocatedBytes() > taskBytes.irrevocableBytes()
+        return (taskBytes.getUnallocatedBytes() > taskBytes.irrevocableBytes()
+                        || disk.getMaxLendableBytes() > disk.getLendableBytes())
                 && isRevokingGrants()
                 && !isFailing()
-                && disk.getLendableBytes() - taskBytes.irrevocableBytes() >= context.settings.getChunkBytes();
+                && disk.getMaxLendableBytes() - taskBytes.irrevocableBytes() >= context.settings.getChunkBytes();
     }
 
     /** Withholds disk space from new chunks. This node's disks can take a member of any of its stripes. */

@@ -6,7 +6,7 @@ package io.spongepool.core.pool;
  * @param memoryBytes the page cache that those files fill, or may fill under the current grants
  * @param allocatedBytes the part of that which the file system has already counted
  * @param unwrittenBytes the part of that which may not be on disk
- * @param irrevocableBytes the unallocated bytes of tasks that have stopped reporting, whose grants cannot be reduced
+ * @param irrevocableBytes the unallocated bytes of tasks that have stopped reporting, and whose grants do not expire
  */
 public record TaskBytes(long memoryBytes, long allocatedBytes, long unwrittenBytes, long irrevocableBytes) {
     public static final TaskBytes ZERO = new TaskBytes(0, 0, 0, 0);

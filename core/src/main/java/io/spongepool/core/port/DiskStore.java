@@ -101,11 +101,17 @@ public interface DiskStore extends ChunkStore {
     /** Returns the usable space in healthy directories. It reflects a write or a free as soon as that call returns. */
     long getAvailableBytes();
 
-    /** Returns what {@link #getAvailableBytes} would be without the size cap. */
+    /** Returns the usable space of the file systems to which tasks write their own files, without the size cap. */
     long getFileSystemBytes();
 
     /** Returns the part of {@link #getAvailableBytes} that other nodes' chunks may take. */
     long getLendableBytes();
+
+    /** Returns what {@link #getAvailableBytes} may become without a further delete. The two converge when writes stop. */
+    long getMaxAvailableBytes();
+
+    /** Like {@link #getMaxAvailableBytes}, for {@link #getLendableBytes}. */
+    long getMaxLendableBytes();
 
     /** Returns the positive rate that the disks which take new slots together sustain beside other jobs. */
     long getWriteBytesPerSecond();

@@ -80,6 +80,7 @@ public final class ScriptedFiles implements SegmentFiles {
     public int flushesPerSecond;
     int payloadCount;
     int probeCount;
+    int syncCount;
     long activatedBytes;
     long maxQueueNanos;
 

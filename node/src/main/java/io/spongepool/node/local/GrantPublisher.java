@@ -9,6 +9,8 @@ import io.spongepool.protocol.SessionId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,16 +25,19 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the {@link InitialGrant} beside the socket current, and has the segment files of dead sessions removed. */
+/** Keeps the {@link InitialGrant} beside the socket current, has segment files measured, and those of dead sessions removed. */
 public final class GrantPublisher implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(GrantPublisher.class);
     private static final long INTERVAL_MILLIS = 1000;
     private static final long CHECK_WAIT_MILLIS = 500;
+    private static final long MEASUREMENT_WAIT_MILLIS = 3000;
 
     /** After this time, the files of an ended session are those of an unknown one. */
     private static final long ENDED_SESSION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Path file;
+    private final Path reserveFile;
+    private final long reserveBytes;
     private final GrantService grants;
     private final SegmentStore disk;
     private final Executor core;
@@ -49,6 +54,9 @@ public final class GrantPublisher implements AutoCloseable {
     public GrantPublisher(
             LocalSettings settings, GrantService grants, SegmentStore disk, Predicate<Path> isAttached, Executor core) {
         this.file = InitialGrant.getFile(settings.socket().toAbsolutePath()).toPath();
+        reserveFile =
+                InitialGrant.getReserveFile(settings.socket().toAbsolutePath()).toPath();
+        reserveBytes = settings.diskDirectories().isEmpty() ? 0 : settings.diskReserveBytes();
         this.grants = grants;
         this.disk = disk;
         this.core = core;
@@ -62,6 +70,11 @@ public final class GrantPublisher implements AutoCloseable {
         grants.addSessionEndListener(id -> endedSessions.put(formatPrefix(id), System.nanoTime()));
     }
 
+    /** Counts the files of the restored sessions. Call it in the task that starts the core, before any chunk is placed. */
+    public void restoreUsage() {
+        measureSessions(grants.listUnmeasuredSessionIds(), MEASUREMENT_WAIT_MILLIS, Runnable::run);
+    }
+
     /** Publishes the first grant before it returns. Call it once the socket belongs to this node. */
     public void start() {
         publishGrant();
@@ -69,12 +82,13 @@ public final class GrantPublisher implements AutoCloseable {
                 this::publishPeriodicGrant, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Removes the file, since the next node may be of a release that grants nothing. */
+    /** Removes the files, since the next node may be of a release that grants nothing. */
     @Override
     public synchronized void close() throws IOException {
         closed = true;
         timer.shutdown();
         Files.deleteIfExists(file);
+        Files.deleteIfExists(reserveFile);
     }
 
     /** An exception would cancel the timer silently, and leave tasks an outdated grant. */
@@ -105,21 +119,49 @@ public final class GrantPublisher implements AutoCloseable {
         long bytes = CompletableFuture.supplyAsync(grants::getInitialGrantBytes, core)
                 .join();
         // Without a usable disk, the temporary directory is probably on a bad one too.
-        writeFile(new InitialGrant(paths.isEmpty() && !directories.isEmpty() ? 0 : bytes, paths));
+        writeFiles(new InitialGrant(paths.isEmpty() && !directories.isEmpty() ? 0 : bytes, paths));
+        measureSessions(
+                CompletableFuture.supplyAsync(grants::listUnmeasuredSessionIds, core)
+                        .join(),
+                MEASUREMENT_WAIT_MILLIS,
+                core);
     }
 
     private List<String> listBestDirectories() {
-        Map<TaskDirectory.State, List<String>> paths = directories.stream()
-                .collect(Collectors.groupingBy(
-                        TaskDirectory::getState,
-                        Collectors.mapping(directory -> directory.path.toString(), Collectors.toList())));
-        return paths.getOrDefault(
-                TaskDirectory.State.USABLE, paths.getOrDefault(TaskDirectory.State.NEARLY_FULL, List.of()));
+        Map<String, String> pathsByDisk = new LinkedHashMap<>();
+        directories.stream()
+                .filter(TaskDirectory::isUsable)
+                .forEach(directory ->
+                        pathsByDisk.put(String.valueOf(directory.path.getParent()), directory.path.toString()));
+        return CompletableFuture.supplyAsync(() -> disk.selectTaskDirectories(pathsByDisk.keySet()), core)
+                .join()
+                .stream()
+                .map(pathsByDisk::get)
+                .toList();
     }
 
-    private synchronized void writeFile(InitialGrant grant) {
+    /** A directory that does not answer within {@code timeoutMillis} is left out. */
+    private void measureSessions(List<SessionId> ids, long timeoutMillis, Executor resultExecutor) {
+        if (ids.isEmpty()) {
+            return;
+        }
+        Set<String> prefixes = ids.stream().map(GrantPublisher::formatPrefix).collect(Collectors.toSet());
+        List<CompletableFuture<Map<String, Long>>> results = directories.stream()
+                .map(directory -> directory
+                        .startMeasurement(prefixes)
+                        .completeOnTimeout(Map.of(), timeoutMillis, TimeUnit.MILLISECONDS))
+                .toList();
+        Map<String, Long> bytesByPrefix = new HashMap<>();
+        results.forEach(
+                result -> result.join().forEach((prefix, bytes) -> bytesByPrefix.merge(prefix, bytes, Long::sum)));
+        resultExecutor.execute(() ->
+                ids.forEach(id -> grants.setMeasuredBytes(id, bytesByPrefix.getOrDefault(formatPrefix(id), 0L))));
+    }
+
+    private synchronized void writeFiles(InitialGrant grant) {
         try {
             if (!closed) {
+                TextFiles.writeIfDifferent(reserveFile, reserveBytes + "\n", FileModes.PUBLIC_READ);
                 TextFiles.writeIfDifferent(file, grant.formatText(), FileModes.PUBLIC_READ);
             }
         } catch (IOException e) {

@@ -23,7 +23,6 @@ public record LocalSettings(
         boolean shortCircuit,
         List<Path> diskDirectories,
         long diskReserveBytes,
-        int maxDiskPercent,
         Duration writeBackDelay) {
     /** Returns the default of {@code bufferBytes} for a node whose machine or cgroup has {@code totalBytes}. */
     public static long computeBufferBytes(long totalBytes) {

@@ -91,6 +91,7 @@ final class SessionHandler {
             grants.updateGrant(
                     id,
                     usage,
+                    request.hasFlag(FrameHeader.EXPIRING),
                     createCallback(
                             request,
                             bytes -> replies.sendSuccess(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.ForeignFiles;
 import io.spongepool.node.storage.ThreadPools;
+import io.spongepool.protocol.InitialGrant;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,16 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** The directory on one disk in which tasks create their segment files. It has its own threads, since a disk can hang. */
 final class TaskDirectory {
-    /** Whether tasks should use the directory. The order is the preference. */
-    enum State {
-        USABLE,
-        /** Fuller than {@code disk.max-lend-percent}. */
-        NEARLY_FULL,
-        UNUSABLE
-    }
-
     private static final Logger LOGGER = LoggerFactory.getLogger(TaskDirectory.class);
-    private static final long MIN_FREE_BYTES = 64 << 20;
     private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** A session is registered this long after the node first lists its file, unless its task has died or is stopped. */
@@ -50,10 +42,11 @@ final class TaskDirectory {
     private final LocalSettings settings;
     private final Predicate<Path> isAttached;
     private final Consumer<String> writeBackFailureHandler;
-    private final Executor executor = ThreadPools.createPool("task-directory", 2);
+    private final Executor executor = ThreadPools.createPool("task-directory", 3);
     private CompletableFuture<?> check = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Map<String, Long>> measurement = CompletableFuture.completedFuture(Map.of());
     private long checkStartNanos;
-    private volatile State state = State.UNUSABLE;
+    private volatile boolean usable;
 
     /** When each file of an unknown session was first listed. Only the check's thread uses these three. */
     private final Map<Path, Long> unknownSinceNanos = new HashMap<>();
@@ -74,8 +67,17 @@ final class TaskDirectory {
         this.settings = settings;
     }
 
-    State getState() {
-        return !check.isDone() && System.nanoTime() - checkStartNanos > CHECK_TIMEOUT_NANOS ? State.UNUSABLE : state;
+    boolean isUsable() {
+        return usable && (check.isDone() || System.nanoTime() - checkStartNanos <= CHECK_TIMEOUT_NANOS);
+    }
+
+    /** Starts to measure the files of the sessions with {@code prefixes}, unless an earlier measurement hangs. */
+    CompletableFuture<Map<String, Long>> startMeasurement(Set<String> prefixes) {
+        if (!measurement.isDone()) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        measurement = CompletableFuture.supplyAsync(() -> measureFiles(prefixes), executor);
+        return measurement.copy();
     }
 
     /** Starts to update the state and to remove dead sessions' files, unless that is in progress. The sets have name prefixes. */
@@ -90,7 +92,7 @@ final class TaskDirectory {
     private void runCheck(boolean healthy, Set<String> openSessions, Set<String> endedSessions) {
         try {
             // The mount point of a failed directory may be empty, and must stay so.
-            state = healthy && settings.shortCircuit() ? prepareDirectory() : State.UNUSABLE;
+            usable = healthy && settings.shortCircuit() && prepareDirectory();
             if (!settings.shortCircuit() && FileModes.isOwnDirectory(path)) {
                 // It is left from a start with another setting. The removal fails while running tasks have files in it.
                 FileModes.setMode(path, FileModes.TRAVERSABLE_DIRECTORY);
@@ -98,7 +100,7 @@ final class TaskDirectory {
             }
         } catch (IOException e) {
             LOGGER.debug("Tasks cannot use {}", path, e);
-            state = State.UNUSABLE;
+            usable = false;
         }
         try (Stream<Path> entries = Files.list(path)) {
             if (FileModes.isOwnDirectory(path)) {
@@ -147,7 +149,20 @@ final class TaskDirectory {
         }
     }
 
-    private State prepareDirectory() throws IOException {
+    private Map<String, Long> measureFiles(Set<String> prefixes) {
+        try (Stream<Path> entries = Files.list(path)) {
+            if (FileModes.isOwnDirectory(path)) {
+                return entries.filter(file -> prefixes.contains(getPrefix(file)))
+                        .collect(Collectors.toMap(TaskDirectory::getPrefix, ForeignFiles::countDataBytes, Long::sum));
+            }
+        } catch (IOException | UncheckedIOException e) {
+            LOGGER.debug("Cannot list {}", path, e);
+        }
+        return Map.of();
+    }
+
+    /** Returns whether the file system has room. */
+    private boolean prepareDirectory() throws IOException {
         Path parent = requireNonNull(path.getParent());
         if (!isAttached.test(parent)) {
             throw new IOException(parent + " was removed, unmounted or replaced");
@@ -163,12 +178,7 @@ final class TaskDirectory {
         if ((parentMode & GROUP_OTHER_EXECUTE) != GROUP_OTHER_EXECUTE) {
             FileModes.setMode(parent, parentMode | GROUP_OTHER_EXECUTE);
         }
-        long usableBytes = path.toFile().getUsableSpace();
-        long sizeBytes = path.toFile().getTotalSpace() - path.toFile().getFreeSpace() + usableBytes;
-        if (usableBytes < settings.diskReserveBytes() + MIN_FREE_BYTES) {
-            return State.UNUSABLE;
-        }
-        return usableBytes < sizeBytes / 100 * (100 - settings.maxDiskPercent()) ? State.NEARLY_FULL : State.USABLE;
+        return path.toFile().getUsableSpace() - settings.diskReserveBytes() >= InitialGrant.MIN_FREE_BYTES;
     }
 
     /** The file of an unknown session is only unlinked, which does not harm a task that still has it open. */

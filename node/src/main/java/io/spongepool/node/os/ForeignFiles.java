@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -48,6 +49,29 @@ public final class ForeignFiles {
         } catch (ErrnoException e) {
             if (e.getErrno() == EIO || e.getErrno() == ENOSPC) {
                 throw e;
+            }
+        } finally {
+            Libc.close(descriptor);
+        }
+    }
+
+    /** Returns the bytes of {@code file} that are not in holes, or 0 if it is gone. Tasks set the length in advance on XFS. */
+    public static long countDataBytes(Path file) {
+        int descriptor = openForWriting(file);
+        if (descriptor < 0) {
+            return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+                    ? file.toFile().length()
+                    : 0;
+        }
+        try {
+            long bytes = 0;
+            for (long endOffset = 0; ; ) {
+                long startOffset = Libc.lseek(descriptor, endOffset, NativeFile.SEEK_DATA);
+                endOffset = startOffset < 0 ? -1 : Libc.lseek(descriptor, startOffset, NativeFile.SEEK_HOLE);
+                if (endOffset <= startOffset) {
+                    return bytes;
+                }
+                bytes += endOffset - startOffset;
             }
         } finally {
             Libc.close(descriptor);

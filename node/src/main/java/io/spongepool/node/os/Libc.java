@@ -71,6 +71,8 @@ final class Libc {
 
     static native int fdatasync(int descriptor);
 
+    static native int syncfs(int descriptor);
+
     static native int flock(int descriptor, int operation);
 
     static native long sendfile(int target, int source, long[] offset, long length);

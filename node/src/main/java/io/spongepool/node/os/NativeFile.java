@@ -24,8 +24,8 @@ public final class NativeFile implements AutoCloseable {
     private static final int FALLOC_FL_KEEP_SIZE = 1;
     private static final int FALLOC_FL_PUNCH_HOLE = 2;
     private static final int SEEK_END = 2;
-    private static final int SEEK_DATA = 3;
-    private static final int SEEK_HOLE = 4;
+    static final int SEEK_DATA = 3;
+    static final int SEEK_HOLE = 4;
     private static final int ENXIO = 6;
     static final int EAGAIN = 11;
     private static final int EINVAL = 22;
@@ -125,6 +125,11 @@ public final class NativeFile implements AutoCloseable {
 
     public void setLength(long length) throws IOException {
         Libc.invokeChecked("ftruncate", path, () -> Libc.ftruncate(descriptor, length));
+    }
+
+    /** Writes all dirty pages of the file's file system to the device, and commits its metadata. */
+    public void syncFileSystem() throws IOException {
+        Libc.invokeChecked("syncfs", path, () -> Libc.syncfs(descriptor));
     }
 
     /** Reserves space for a range, and extends the file to include it. */

@@ -228,6 +228,16 @@ final class AuditedDiskStore implements DiskStore {
     }
 
     @Override
+    public long getMaxAvailableBytes() {
+        return store.getMaxAvailableBytes();
+    }
+
+    @Override
+    public long getMaxLendableBytes() {
+        return store.getMaxLendableBytes();
+    }
+
+    @Override
     public long getLendableBytes() {
         return store.getLendableBytes();
     }

@@ -21,6 +21,7 @@ import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
+import io.spongepool.protocol.GrantRequest;
 import io.spongepool.protocol.InitialGrant;
 import io.spongepool.protocol.PipeLayout;
 import io.spongepool.systemtests.history.Prerequisites;
@@ -28,6 +29,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -294,6 +296,44 @@ class ShortCircuitTest {
             try (SpillInputStream input = file.openAcknowledgedInputStream()) {
                 TestFiles.verifyNextBytes(input, 1, file.length());
             }
+        }
+    }
+
+    /** The session cannot report while it is paused, and the node has forgotten its grant. */
+    @Test
+    void countsFilesOfPausedTaskAfterRestart() throws IOException {
+        startCluster(builder -> builder);
+        Process task = startTask(List.of(), "hold");
+        try {
+            assertThat(task.inputReader(StandardCharsets.UTF_8).readLine()).startsWith("holding");
+            Commands.runCommand("kill", "-STOP", task.pid());
+            owner.kill();
+            owner.start();
+
+            assertThat(sumSegmentBytes()).isGreaterThan(16L * MIB);
+            assertThat(owner.getMetric("LOCAL_MEMORY_BYTES")).isGreaterThan(sumSegmentBytes() - MIB);
+        } finally {
+            task.destroyForcibly();
+        }
+    }
+
+    @Test
+    void usesNoExpiredGrantOnFullDisk() throws IOException {
+        startCluster(builder -> builder.diskBytes(160 * MIB).setting("staging.size", "16m"));
+        try (SpillSession idle = openSession();
+                SpillSession other = openSession()) {
+            SpillFile first = writeFile(idle, 1, 4096);
+            await().atMost(TIMEOUT).until(() -> owner.getStatusJson().contains("4096"));
+            assertThatThrownBy(() -> writeFile(other, 2, 400 * MIB)).isInstanceOf(CapacityExceededException.class);
+            await().pollDelay(Duration.ofNanos(GrantRequest.VALIDITY_NANOS).plusSeconds(1))
+                    .atMost(TIMEOUT)
+                    .until(() -> InitialGrant.readFile(owner.getSocket()).bytes() < MIB / 8);
+            long ownBytes = sumSegmentBytes();
+
+            assertThatThrownBy(() -> writeFile(idle, 3, 32 * MIB)).isInstanceOf(CapacityExceededException.class);
+
+            assertThat(sumSegmentBytes() - ownBytes).isLessThan(MIB);
+            verifyFile(first, 1, 4096);
         }
     }
 

@@ -4,6 +4,7 @@ import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.port.ChunkCodec;
@@ -60,6 +61,13 @@ public final class Session {
     private GrantRequest taskUsage = GrantRequest.EMPTY;
 
     private long grantedBytes;
+
+    /** The unused part of {@link #grantedBytes} that a reply or an expiry can take back. */
+    private long revocableBytes;
+
+    /** When an append has last waited for that part. Only {@link TotalQuota} uses it. */
+    long revocationNanos = Durations.NEVER;
+
     private boolean attached;
     private long detachNanos;
 
@@ -153,9 +161,14 @@ public final class Session {
         return grantedBytes;
     }
 
-    public void setGrantedBytes(long bytes) {
+    long getRevocableBytes() {
+        return revocableBytes;
+    }
+
+    public void setGrantedBytes(long bytes, long newRevocableBytes) {
         chargeMemory(bytes - grantedBytes);
         grantedBytes = bytes;
+        revocableBytes = newRevocableBytes;
     }
 
     public boolean isAttached() {

@@ -1,12 +1,18 @@
 package io.spongepool.core.owner.session;
 
 import io.spongepool.core.api.Failure;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.status.Text;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The limits on a session's growth: the node's metadata budget, and the optional quotas for all tiers together. */
 public final class TotalQuota {
+    /** Covers several ticks. */
+    private static final long REVOCATION_NANOS = Durations.SECOND;
+
     private final NodeContext context;
     private final SessionTable sessions;
 
@@ -17,19 +23,29 @@ public final class TotalQuota {
 
     /** Returns the refusal of {@code additionalBytes} more for {@code session}, or null if they are within the quotas. */
     public @Nullable Failure findViolation(Session session, long additionalBytes) {
-        Failure metadataFailure = session.checkMetadataBudget();
-        if (metadataFailure != null) {
-            return metadataFailure;
+        return findViolation(session, additionalBytes, TotalQuota::getTotalBytes);
+    }
+
+    /**
+     * Returns whether only unused grants keep out {@code additionalBytes} more for {@code session}, and if so has them
+     * revoked. The caller waits, and repeats the call at each tick.
+     */
+    public boolean tryRevokeGrants(Session session, long additionalBytes) {
+        if (findViolation(session, additionalBytes) == null
+                || findViolation(session, additionalBytes, other -> getTotalBytes(other) - other.getRevocableBytes())
+                        != null) {
+            return false;
         }
-        long sessionQuotaBytes = context.settings.getSessionTotalQuotaBytes();
-        if (getTotalBytes(session) + additionalBytes > sessionQuotaBytes) {
-            return createRefusal("The session", "quota.session-total", sessionQuotaBytes);
+        session.revocationNanos = context.getNanos();
+        if (context.settings.getUserTotalQuotaBytes() != Long.MAX_VALUE) {
+            streamUserSessions(session).forEach(other -> other.revocationNanos = session.revocationNanos);
         }
-        long userQuotaBytes = context.settings.getUserTotalQuotaBytes();
-        int userId = session.getDescriptor().userId();
-        return userQuotaBytes != Long.MAX_VALUE && sumUserBytes(userId) + additionalBytes > userQuotaBytes
-                ? createRefusal("User " + Integer.toUnsignedString(userId), "quota.user-total", userQuotaBytes)
-                : null;
+        return true;
+    }
+
+    /** Returns whether an append waits for the unused grant of {@code session}. */
+    public boolean isRevokingGrant(Session session) {
+        return context.getNanos() - session.revocationNanos < REVOCATION_NANOS;
     }
 
     /** Returns the bytes that the quotas leave to {@code session}. */
@@ -39,14 +55,33 @@ public final class TotalQuota {
                 context.settings.getSessionTotalQuotaBytes() - getTotalBytes(session),
                 userQuotaBytes == Long.MAX_VALUE
                         ? userQuotaBytes
-                        : userQuotaBytes - sumUserBytes(session.getDescriptor().userId()));
+                        : userQuotaBytes
+                                - streamUserSessions(session)
+                                        .mapToLong(TotalQuota::getTotalBytes)
+                                        .sum());
     }
 
-    private long sumUserBytes(int userId) {
+    private @Nullable Failure findViolation(Session session, long additionalBytes, ToLongFunction<Session> usage) {
+        Failure metadataFailure = session.checkMetadataBudget();
+        if (metadataFailure != null) {
+            return metadataFailure;
+        }
+        long sessionQuotaBytes = context.settings.getSessionTotalQuotaBytes();
+        if (usage.applyAsLong(session) + additionalBytes > sessionQuotaBytes) {
+            return createRefusal("The session", "quota.session-total", sessionQuotaBytes);
+        }
+        long userQuotaBytes = context.settings.getUserTotalQuotaBytes();
+        int userId = session.getDescriptor().userId();
+        return userQuotaBytes != Long.MAX_VALUE
+                        && streamUserSessions(session).mapToLong(usage).sum() + additionalBytes > userQuotaBytes
+                ? createRefusal("User " + Integer.toUnsignedString(userId), "quota.user-total", userQuotaBytes)
+                : null;
+    }
+
+    private Stream<Session> streamUserSessions(Session session) {
+        int userId = session.getDescriptor().userId();
         return sessions.getSessions().stream()
-                .filter(session -> session.getDescriptor().userId() == userId)
-                .mapToLong(TotalQuota::getTotalBytes)
-                .sum();
+                .filter(other -> other.getDescriptor().userId() == userId);
     }
 
     private static long getTotalBytes(Session session) {

@@ -100,6 +100,11 @@ public final class AppendQueue {
                 continue;
             }
             Failure failure = concurrent ? null : validateAppend(append);
+            if (failure != null
+                    && failure.kind() == Failure.Kind.NO_SPACE
+                    && quota.tryRevokeGrants(session, append.getEndOffset() - file.getLength())) {
+                continue;
+            }
             StagingWrite write = failure != null || isApplied(append)
                     ? null
                     : new StagingWrite(context, ledger, append, concurrent ? append.offset() : file.getLength());

@@ -252,9 +252,7 @@ public final class Mover {
                         LeaseRenewer.getLeaseMillis(context.settings),
                         chunk.getChecksum(),
                         StreamIds.getRemoteStreamId(
-                                chunk,
-                                cleanCopies.hasCopy(chunk) || (chunk.isParity() && target == PutTarget.DISK),
-                                context.settings),
+                                chunk, cleanCopies.hasCopy(chunk) || (chunk.isParity() && target == PutTarget.DISK)),
                         destination.priority(),
                         move.getData().share(),
                         chunk.isEncrypted()),

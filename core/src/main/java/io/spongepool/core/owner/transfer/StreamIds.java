@@ -3,16 +3,14 @@ package io.spongepool.core.owner.transfer;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
-import io.spongepool.core.owner.session.Session;
 
 /**
  * Groups chunks that are read and deleted together. A stream has files of its own in a disk store, so it is read with
- * few seeks, and deleted without being written. Little data shares stream 0, since a file costs system calls.
+ * few seeks, and deleted without being written. A session's short files share a stream, since a file costs system calls.
+ * Sessions share none, because btrfs frees an extent only when no part of it is in use.
  */
 final class StreamIds {
-    private static final long SHARED_STREAM_ID = 0;
     private static final long MAX_SHARED_CHUNKS = 2;
-    private static final long MIN_REMOTE_STREAM_CHUNKS = 64;
 
     private StreamIds() {}
 
@@ -22,16 +20,18 @@ final class StreamIds {
         // The short chunks of many open files would interleave, and each cost a seek.
         long streamId = chunk.getOffset() < MAX_SHARED_CHUNKS * settings.getChunkBytes()
                         && (file.isSealed() || chunk.getLength() == settings.getChunkBytes())
-                ? SHARED_STREAM_ID
-                : ((file.getSession().getNumber() + 1) << Integer.SIZE) + file.getId();
+                ? getSessionStreamId(chunk)
+                : (getSessionStreamId(chunk) << Integer.SIZE) + file.getId();
         return hasCleanCopy ? ~streamId : streamId;
     }
 
     /** A holder gets few chunks of each file, so a session has one stream there. */
-    static long getRemoteStreamId(Chunk chunk, boolean hasCleanCopy, CoreSettings settings) {
-        Session session = chunk.getFile().getSession();
-        return session.getStoredBytes().getTotal() < MIN_REMOTE_STREAM_CHUNKS * settings.getChunkBytes()
-                ? SHARED_STREAM_ID
-                : (hasCleanCopy ? ~session.getNumber() : session.getNumber() + 1);
+    static long getRemoteStreamId(Chunk chunk, boolean hasCleanCopy) {
+        long streamId = getSessionStreamId(chunk);
+        return hasCleanCopy ? ~streamId : streamId;
+    }
+
+    private static long getSessionStreamId(Chunk chunk) {
+        return chunk.getFile().getSession().getNumber() + 1;
     }
 }

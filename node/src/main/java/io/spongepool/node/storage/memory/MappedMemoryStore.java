@@ -126,6 +126,15 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
         allocator.setResidentLimit(bytes);
     }
 
+    /** Keeps {@code bytes} resident, as far as the file system has room now. Call it after the restore. Idempotent; blocks. */
+    public void tryReserveMemory(long bytes) {
+        try {
+            allocator.reserveMemory(bytes);
+        } catch (IOException ignored) {
+            // A later call may find room, and a write that needs the memory reports the failure.
+        }
+    }
+
     /** Thread-safe. */
     @Override
     public long getResidentBytes() {

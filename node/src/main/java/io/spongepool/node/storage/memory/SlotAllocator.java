@@ -6,6 +6,7 @@ import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 
@@ -29,6 +30,11 @@ final class SlotAllocator {
     private final ExecutorService background = ThreadPools.createPool("memory", PREFAULT_THREAD_COUNT + 1);
     private final BuddySet vacant = new BuddySet();
     private final BuddySet spare = new BuddySet();
+
+    /** The addresses of the largest blocks that are never released, and their free parts, which are not spare. */
+    private final Set<Long> reservedAddresses = new HashSet<>();
+
+    private final BuddySet reserved = new BuddySet();
     private long nextSegmentIndex;
     private long residentLimitBytes = Long.MAX_VALUE;
     private long allocatedBytes;
@@ -74,9 +80,26 @@ final class SlotAllocator {
         releaseExcess();
     }
 
-    /** Allocates a slot from spare memory, without blocking. Returns {@link BuddySet#NONE} if there is none. */
+    /** Keeps {@code bytes} resident from now on, rounded up to whole blocks. Blocks; call it on one thread at a time. */
+    void reserveMemory(long bytes) throws IOException {
+        while (true) {
+            BuddySet.Block block;
+            synchronized (this) {
+                if ((long) reservedAddresses.size() * BuddySet.MAX_BLOCK_BYTES >= bytes) {
+                    return;
+                }
+                block = takeVacantBlock(BuddySet.MAX_BLOCK_BYTES);
+            }
+            populateBlock(block, 0, true);
+        }
+    }
+
+    /** Allocates a slot from resident memory, without blocking. Returns {@link BuddySet#NONE} if there is none. */
     synchronized long allocateSpareSlot(int capacity) {
-        long address = spare.takeBlock(capacity);
+        long address = reserved.takeBlock(capacity);
+        if (address == BuddySet.NONE) {
+            address = spare.takeBlock(capacity);
+        }
         if (address != BuddySet.NONE) {
             recordAllocation(capacity);
         }
@@ -103,12 +126,12 @@ final class SlotAllocator {
             }
             block = takeVacantBlock(fitsResidentLimit(preferredLength) ? preferredLength : capacity);
         }
-        populateBlock(block, capacity);
+        populateBlock(block, capacity, false);
         return block.address();
     }
 
     synchronized void freeSlot(long address, int capacity) {
-        spare.addBlock(address, capacity);
+        getFreeBlocks(address).addBlock(address, capacity);
         allocatedBytes -= capacity;
         minAllocatedBytes = Math.min(minAllocatedBytes, allocatedBytes);
         scheduleRelease();
@@ -120,7 +143,7 @@ final class SlotAllocator {
     }
 
     synchronized long getResidentBytes() {
-        return allocatedBytes + spare.getTotalBytes() + populatingBytes + releasingBytes;
+        return allocatedBytes + reserved.getTotalBytes() + spare.getTotalBytes() + populatingBytes + releasingBytes;
     }
 
     /** Ends prefaulting and releasing, and returns whether they ended before the timeout. */
@@ -165,8 +188,8 @@ final class SlotAllocator {
         return new BuddySet.Block(address, length);
     }
 
-    /** Populates {@code block}. Its first {@code capacity} bytes become allocated, and the rest spare. */
-    private void populateBlock(BuddySet.Block block, int capacity) throws IOException {
+    /** Populates {@code block}. Its first {@code capacity} bytes become allocated, and the rest reserved or spare. */
+    private void populateBlock(BuddySet.Block block, int capacity, boolean reserve) throws IOException {
         boolean populated = false;
         try {
             segments.populateBlock(block.address(), block.length());
@@ -175,7 +198,10 @@ final class SlotAllocator {
             synchronized (this) {
                 populatingBytes -= block.length();
                 prefaultSuspended = !populated || block.length() < POPULATE_BYTES;
-                (populated ? spare : vacant).addBlock(block.address(), block.length());
+                if (populated && reserve) {
+                    reservedAddresses.add(block.address());
+                }
+                (populated ? getFreeBlocks(block.address()) : vacant).addBlock(block.address(), block.length());
                 if (populated && capacity > 0) {
                     spare.removeBlock(block.address(), capacity);
                     recordAllocation(capacity);
@@ -184,6 +210,10 @@ final class SlotAllocator {
                 notifyAll();
             }
         }
+    }
+
+    private BuddySet getFreeBlocks(long address) {
+        return reservedAddresses.contains(address & -BuddySet.MAX_BLOCK_BYTES) ? reserved : spare;
     }
 
     private void recordAllocation(int capacity) {
@@ -224,7 +254,7 @@ final class SlotAllocator {
                 block = takeVacantBlock(POPULATE_BYTES);
             }
             try {
-                populateBlock(block, 0);
+                populateBlock(block, 0, false);
             } catch (IOException ignored) {
                 // Prefaulting is now suspended. The write that needs the memory reports the failure.
             }

@@ -118,6 +118,20 @@ class MappedMemoryStoreTest {
     }
 
     @Test
+    void keepsReservedMemoryResidentAndUsesItFirst() throws IOException {
+        long initialBytes = TestMount.measureDiskUsage(directory);
+        openStore(Duration.ofMillis(5));
+        store.tryReserveMemory(8 * MIB);
+        freeChunks(store, driver.runRandomWorkload(store, 100));
+        await().atMost(TIMEOUT).during(Duration.ofMillis(200)).until(() -> store.getResidentBytes() == 8 * MIB);
+        store.setResidentLimit(8 * MIB);
+
+        driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
+
+        assertThat(TestMount.measureDiskUsage(directory) - initialBytes).isEqualTo(8 * MIB);
+    }
+
+    @Test
     void rejectsDoubleFree() throws IOException {
         openStore(NEVER_IDLE);
         List<Chunk> chunks = driver.writeChunks(store, 1, 100);

@@ -1,0 +1,102 @@
+package io.spongepool.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spongepool.protocol.InitialGrant;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store with an initial grant of 8 MiB, for which the test publishes the node's files. */
+class LocalStoreTest {
+    private static final int MIB = 1 << 20;
+
+    private @TempDir Path directory;
+    private Path socket;
+    private LocalStore store;
+
+    @BeforeEach
+    void createStore() throws IOException {
+        socket = directory.resolve("node.sock");
+        publishGrant(8 * MIB);
+        store = new LocalStore(socket, "1-2.secret");
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void writesNothingToFileSystemAtItsReserve() throws IOException {
+        Files.write(
+                InitialGrant.getReserveFile(socket).toPath(),
+                Collections.singletonList(Long.toString(directory.toFile().getTotalSpace())));
+
+        assertThat(appendBytes(new LocalFile(store), MIB)).isZero();
+        assertThat(store.getAllocatedBytes()).isZero();
+    }
+
+    @Test
+    void failsWriteThatExtendsSegmentIntoReserve() throws IOException {
+        LocalSegment segment = new LocalSegment(
+                directory.resolve("segment").toFile(),
+                256,
+                true,
+                directory.toFile().getTotalSpace());
+        try {
+            assertThatThrownBy(() -> segment.writeBytes(0, new byte[4096], 0, 4096))
+                    .hasMessageContaining("disk.reserve");
+        } finally {
+            segment.delete();
+        }
+    }
+
+    @Test
+    void keepsBytesButNotUnusedPartOfExpiredGrant() throws Exception {
+        LocalFile file = new LocalFile(store);
+        assertThat(appendBytes(file, MIB)).isEqualTo(MIB);
+        publishGrant(0);
+        Thread.sleep(1100);
+
+        assertThat(appendBytes(new LocalFile(store), MIB)).isZero();
+
+        byte[] bytes = new byte[MIB];
+        file.readPages(0, bytes, 0, MIB, new CRC32());
+        assertThat(bytes).containsOnly(7);
+    }
+
+    @Test
+    void continuesSmallSpillWithinPublishedGrantAfterExpiry() throws Exception {
+        Thread.sleep(1100);
+
+        assertThat(appendBytes(new LocalFile(store), 4 * MIB)).isEqualTo(4 * MIB);
+    }
+
+    @Test
+    void ignoresLargerGrantThatHasExpiredBeforeItsArrival() {
+        store.setGrant(100 * MIB, System.nanoTime() - 1);
+
+        assertThat(store.getLimitBytes()).isEqualTo(8 * MIB);
+    }
+
+    private void publishGrant(long bytes) throws IOException {
+        InitialGrant grant = new InitialGrant(bytes, Collections.singletonList(directory.toString()));
+        Files.write(InitialGrant.getFile(socket).toPath(), grant.formatText().getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static int appendBytes(LocalFile file, int count) {
+        byte[] bytes = new byte[count];
+        Arrays.fill(bytes, (byte) 7);
+        return file.appendBytes(bytes, 0, count, new CRC32(), true);
+    }
+}
