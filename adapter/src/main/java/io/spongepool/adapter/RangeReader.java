@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a sealed file's head and tail by position, and buffers small reads without locking. */
@@ -21,6 +22,8 @@ final class RangeReader implements Closeable {
 
     /** Not a channel, which an interrupt would close. */
     private @Nullable RandomAccessFile tailInput;
+
+    private @Nullable RandomAccessFile migratedHeadInput;
 
     private ReadBuffer buffer = ReadBuffer.EMPTY;
     private long bufferStart;
@@ -55,12 +58,22 @@ final class RangeReader implements Closeable {
         return copiedBytes;
     }
 
+    /** The next read from a local file opens it again. */
+    void closeLocalFiles() throws IOException {
+        if (tailInput != null) {
+            tailInput.close();
+            tailInput = null;
+        }
+        if (migratedHeadInput != null) {
+            migratedHeadInput.close();
+            migratedHeadInput = null;
+        }
+    }
+
     @Override
     public void close() throws IOException {
         buffer.release();
-        if (tailInput != null) {
-            tailInput.close();
-        }
+        closeLocalFiles();
         if (headInput != null) {
             headInput.close();
         }
@@ -86,26 +99,43 @@ final class RangeReader implements Closeable {
 
     private int readUnbuffered(long position, byte[] target, int offset, int count) throws IOException {
         file.checkReadable();
-        try {
-            int readBytes;
-            if (headInput != null && position < headLength) {
+        if (headInput != null && position < headLength && file.getMigratedHead() == null) {
+            try {
                 if (headInput.getPosition() != position) {
                     headInput.seek(position);
                 }
-                readBytes = headInput.read(target, offset, count);
-            } else {
-                if (tailInput == null) {
-                    tailInput = new RandomAccessFile(tail.getFile(), "r");
-                }
-                tailInput.seek(position - headLength);
-                readBytes = tailInput.read(target, offset, count);
+                return requireProgress(headInput.read(target, offset, count), position);
+            } catch (IOException | RuntimeException | Error e) {
+                file.handleHeadReadFailure(e);
             }
-            if (readBytes <= 0) {
-                throw new EOFException("The file ends at " + position + " instead of " + fileLength + " bytes");
-            }
-            return readBytes;
+        }
+        try {
+            return requireProgress(seekLocalFile(position).read(target, offset, count), position);
         } catch (IOException | RuntimeException | Error e) {
             throw file.handleReadFailure(e);
         }
+    }
+
+    private RandomAccessFile seekLocalFile(long position) throws IOException {
+        if (position < headLength) {
+            if (migratedHeadInput == null) {
+                migratedHeadInput = new RandomAccessFile(
+                        Objects.requireNonNull(file.getMigratedHead()).getFile(), "r");
+            }
+            migratedHeadInput.seek(position);
+            return migratedHeadInput;
+        }
+        if (tailInput == null) {
+            tailInput = new RandomAccessFile(tail.getFile(), "r");
+        }
+        tailInput.seek(position - headLength);
+        return tailInput;
+    }
+
+    private int requireProgress(int readBytes, long position) throws EOFException {
+        if (readBytes <= 0) {
+            throw new EOFException("The file ends at " + position + " instead of " + fileLength + " bytes");
+        }
+        return readBytes;
     }
 }

@@ -40,6 +40,9 @@ public final class SpillStore implements AutoCloseable {
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong sealedFileCount = new AtomicLong();
     private final Set<LocalTail> localTails = ConcurrentHashMap.newKeySet();
+    /** The files whose head is in Spongepool. */
+    private final Set<StoredFile> poolFiles = ConcurrentHashMap.newKeySet();
+
     private final Map<SpillCounter, Long> publishedCounters = new EnumMap<>(SpillCounter.class);
     private @Nullable OpenListener openListener;
     private @Nullable Fallback bypass;
@@ -48,6 +51,7 @@ public final class SpillStore implements AutoCloseable {
     private long failedOpenNanos;
     private volatile @Nullable SpillSession session;
     private volatile boolean isClosed;
+    private volatile boolean isMigrating;
 
     private static final class Fallback {
         final SpillCounter cause;
@@ -102,9 +106,7 @@ public final class SpillStore implements AutoCloseable {
 
     /** Opens the session unless the attempt has fallen back, and returns {@link #isOpen}. */
     public synchronized boolean tryOpen() {
-        if (bypass != null && fallback.compareAndSet(null, bypass)) {
-            LOGGER.info("{} spills to local disk instead of Spongepool, because {}", taskName, bypass.reason);
-        }
+        applyBypass();
         if (session == null && !isClosed && fallback.get() == null) {
             openSession();
         }
@@ -124,7 +126,11 @@ public final class SpillStore implements AutoCloseable {
 
     /** Returns a file that starts in Spongepool if it can, and otherwise in the file that {@code allocator} names. */
     public synchronized StoredFile createFile(String name, LocalFileAllocator allocator) {
-        return new StoredFile(this, name, createHead(), new LocalTail(this, name, allocator));
+        StoredFile file = new StoredFile(this, name, createHead(), allocator);
+        if (file.startsInPool()) {
+            poolFiles.add(file);
+        }
+        return file;
     }
 
     /** Sends all later files to local disk, counts the attempt in {@code FALLBACK_TASKS} and {@code cause}, and warns once. */
@@ -135,9 +141,32 @@ public final class SpillStore implements AutoCloseable {
         }
     }
 
-    /** As {@link #switchToLocalDisk} for an expected case: it does not warn, and counts only if a spill follows. */
-    public synchronized void bypassPool(String reason) {
-        bypass = new Fallback(SpillCounter.FALLBACK_UNSUPPORTED, reason);
+    /**
+     * Moves all files to local disk, and sends later ones there, so that no later failure of Spongepool can reach the
+     * engine. Open input streams stay valid, and a file that is still being written moves when it is sealed. The session
+     * closes after the last file. It does not warn, and counts as a fallback only if the attempt spills.
+     *
+     * @throws IOException if a file is lost or cannot be copied, in which case the remaining files stay in Spongepool
+     */
+    public void migrateToLocalDisk(String reason) throws IOException {
+        synchronized (this) {
+            if (bypass == null) {
+                bypass = new Fallback(SpillCounter.FALLBACK_UNSUPPORTED, reason);
+            }
+            isMigrating = true;
+            if (!poolFiles.isEmpty()) {
+                applyBypass();
+            }
+        }
+        for (StoredFile file : poolFiles) {
+            file.migrateHead();
+        }
+        closeSessionIfMigrated();
+    }
+
+    /** Returns whether any file has not been deleted, in Spongepool or on local disk. */
+    public boolean hasFiles() {
+        return !isClosed && !(poolFiles.isEmpty() && localTails.isEmpty());
     }
 
     /** Passes each counter's change since the previous call to {@code sink}. Call it again after {@link #close}. */
@@ -183,6 +212,12 @@ public final class SpillStore implements AutoCloseable {
         return describeTotals();
     }
 
+    private void applyBypass() {
+        if (bypass != null && fallback.compareAndSet(null, bypass)) {
+            LOGGER.info("{} spills to local disk instead of Spongepool, because {}", taskName, bypass.reason);
+        }
+    }
+
     /** Returns null if the file must go to local disk. */
     private @Nullable SpillFile createHead() {
         if (tryOpen() && session != null && fallback.get() == null) {
@@ -223,6 +258,23 @@ public final class SpillStore implements AutoCloseable {
 
     boolean isClosed() {
         return isClosed;
+    }
+
+    boolean isMigrating() {
+        return isMigrating;
+    }
+
+    /** Takes no lock, because the caller holds that of {@code file}. */
+    void removePoolFile(StoredFile file) {
+        if (poolFiles.remove(file)) {
+            closeSessionIfMigrated();
+        }
+    }
+
+    private void closeSessionIfMigrated() {
+        if (isMigrating && poolFiles.isEmpty()) {
+            closeSession();
+        }
     }
 
     void recordSealedFile(long poolBytes) {

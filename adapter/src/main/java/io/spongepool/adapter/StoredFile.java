@@ -22,9 +22,11 @@ public final class StoredFile {
     private final SpillStore store;
     private final FailureRecord failureRecord;
     private final String name;
+    private final LocalFileAllocator allocator;
     private final LocalTail tail;
     private final StoredOutputStream output = new StoredOutputStream(this);
     private final @Nullable SpillFile head;
+    private volatile @Nullable LocalTail migratedHead;
     private @Nullable OutputStream destination;
     private volatile @Nullable Throwable writeFailure;
     private volatile boolean isRecoverable;
@@ -34,12 +36,13 @@ public final class StoredFile {
     /** Engines reopen a file for each partition or batch. Reusing the reader keeps its buffer and its prefetch. */
     private @Nullable RangeReader idleReader;
 
-    StoredFile(SpillStore store, String name, @Nullable SpillFile head, LocalTail tail) {
+    StoredFile(SpillStore store, String name, @Nullable SpillFile head, LocalFileAllocator allocator) {
         this.store = store;
         this.failureRecord = store.getFailureRecord();
         this.name = name;
         this.head = head;
-        this.tail = tail;
+        this.allocator = allocator;
+        this.tail = new LocalTail(store, name, allocator);
     }
 
     /** Returns the file's only output stream, which is buffered. Closing it seals the file. */
@@ -66,7 +69,7 @@ public final class StoredFile {
             if (isDeleted || !isSealed) {
                 throw new IOException(isDeleted ? "it is deleted" : "its output stream is still open");
             }
-            return new StoredInputStream(this, reader != null ? reader : new RangeReader(this, head, tail));
+            return new StoredInputStream(this, reader != null ? reader : createReader());
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             recordLoss("open", e);
             throw failureRecord.describeFailure("open", name, e);
@@ -113,12 +116,9 @@ public final class StoredFile {
         isDeleted = true;
         closeReader(idleReader);
         idleReader = null;
-        try {
-            if (head != null) {
-                head.delete();
-            }
-        } catch (IOException e) {
-            LOGGER.warn("Spongepool could not delete spill file {}; it is freed when the task ends", name, e);
+        deleteHead();
+        if (migratedHead != null) {
+            migratedHead.delete();
         }
         tail.delete();
         return true;
@@ -131,6 +131,34 @@ public final class StoredFile {
 
     boolean startsInPool() {
         return head != null;
+    }
+
+    /** Copies the head of a sealed file to local disk, and then frees it in Spongepool. Idempotent. */
+    synchronized void migrateHead() throws IOException {
+        if (head == null || !isSealed || isDeleted || migratedHead != null) {
+            return;
+        }
+        long headLength = getLength() - tail.getLength();
+        LocalTail copy = new LocalTail(store, name + ".head", allocator);
+        try (RangeReader reader = createReader()) {
+            byte[] buffer = new byte[COPY_BUFFER_BYTES];
+            while (copy.getLength() < headLength) {
+                int count = (int) Math.min(buffer.length, headLength - copy.getLength());
+                copy.write(buffer, 0, reader.readBytes(copy.getLength(), buffer, 0, count));
+            }
+            copy.close();
+        } catch (IOException | RuntimeException | Error e) {
+            copy.delete();
+            throw e;
+        }
+        migratedHead = copy;
+        deleteHead();
+    }
+
+    /** Returns the local copy of the head, or null while the head is in Spongepool. */
+    @Nullable
+    LocalTail getMigratedHead() {
+        return migratedHead;
     }
 
     void appendBytes(byte[] source, int offset, int count) throws IOException {
@@ -159,7 +187,14 @@ public final class StoredFile {
         }
         isSealed = true;
         if (head != null) {
-            store.recordSealedFile(head.length());
+            store.recordSealedFile(getLength() - tail.getLength());
+        }
+        if (store.isMigrating()) {
+            try {
+                migrateHead();
+            } catch (IOException e) {
+                throw handleWriteFailure(e);
+            }
         }
     }
 
@@ -172,12 +207,25 @@ public final class StoredFile {
         return failureRecord.describeFailure("read", name, cause);
     }
 
+    /** Returns normally if the head has migrated during the failed read, which the caller then repeats on the copy. */
+    synchronized void handleHeadReadFailure(Throwable cause) throws IOException {
+        if (migratedHead == null) {
+            throw handleReadFailure(cause);
+        }
+    }
+
+    /** An idle reader holds no descriptor, because an engine can have more spills than its limit on open files. */
     synchronized void releaseReader(RangeReader reader, boolean isAtEnd) {
         if (idleReader == null && !isDeleted && !isAtEnd) {
-            idleReader = reader;
-        } else {
-            closeReader(reader);
+            try {
+                reader.closeLocalFiles();
+                idleReader = reader;
+                return;
+            } catch (IOException e) {
+                LOGGER.warn("Spongepool could not close the local part of spill file {}", name, e);
+            }
         }
+        closeReader(reader);
     }
 
     /** A file that the engine has given up loses no data: Spark deletes spills while its helper threads use them. */
@@ -185,6 +233,21 @@ public final class StoredFile {
         if (!isDeleted && !store.isClosed()) {
             failureRecord.recordFailure(operation, name, cause);
         }
+    }
+
+    private RangeReader createReader() throws IOException {
+        return new RangeReader(this, migratedHead == null ? head : null, tail);
+    }
+
+    private void deleteHead() {
+        try {
+            if (head != null) {
+                head.delete();
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Spongepool could not delete spill file {}; it is freed when the task ends", name, e);
+        }
+        store.removePoolFile(this);
     }
 
     private OutputStream openDestination() throws IOException {

@@ -4,14 +4,18 @@ import static io.spongepool.adapter.SpillCounter.FALLBACK_TASKS;
 import static io.spongepool.adapter.SpillCounter.SPILLED_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.spongepool.node.cluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -191,6 +195,71 @@ class SpillStoreTest {
                     .containsEntry(FALLBACK_TASKS, 1L)
                     .containsEntry(SpillCounter.FALLBACK_UNSUPPORTED, 1L)
                     .doesNotContainKey(SPILLED_BYTES);
+        }
+    }
+
+    @Test
+    void migratesSealedOpenAndUnsealedFiles() throws IOException {
+        try (SpillStore store = createStore(0)) {
+            StoredFile empty = writeFile(store, "empty", 0);
+            StoredFile unsealed = store.createFile("unsealed", this::allocateFile);
+            unsealed.getOutputStream().write(CONTENT, 0, 100_000);
+            StoredFile sealed = writeFile(store, "sealed", 3 << 20);
+            try (StoredInputStream input = sealed.openInputStream()) {
+                verifyNextRange(input, 3 << 20);
+
+                store.migrateToLocalDisk("the test asks for it");
+                unsealed.getOutputStream().close();
+
+                await().atMost(Duration.ofSeconds(60))
+                        .until(() -> cluster.getNode(0).getMetric("SESSIONS") == 0);
+                while (input.available() > 0) {
+                    verifyNextRange(input, 3 << 20);
+                }
+            }
+            verifyContent(empty, 0);
+            verifyContent(unsealed, 100_000);
+            verifyContent(sealed, 3 << 20);
+            assertThat(store.tryCreateFile("later", this::allocateFile)).isEmpty();
+            assertThat(publishCounters(store)).containsEntry(SpillCounter.FALLBACK_UNSUPPORTED, 1L);
+            List.of(empty, unsealed, sealed).forEach(StoredFile::delete);
+            assertThat(store.hasFiles()).isFalse();
+            assertThat(directory).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void migratesHeadOfRefusedFile() throws IOException {
+        try (SpillStore store = createStore(0)) {
+            StoredFile refused = writeFile(store, "refused", CONTENT.length);
+            store.migrateToLocalDisk("the test asks for it");
+            verifyContent(refused, CONTENT.length);
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void keepsFileInPoolIfItsCopyFails() throws IOException {
+        try (SpillStore store = createStore(0)) {
+            StoredFile file = writeFile(store, "absent/run", 300_000);
+            assertThatThrownBy(() -> store.migrateToLocalDisk("the test asks for it"))
+                    .hasMessageContaining("absent");
+            verifyContent(file, 300_000);
+        }
+    }
+
+    @Test
+    void holdsNoDescriptorAfterStreamIsClosed() throws IOException {
+        try (SpillStore store = createStore(3)) {
+            UnixOperatingSystemMXBean system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+            long startCount = system.getOpenFileDescriptorCount();
+            for (int index = 0; index < 500; index++) {
+                try (StoredInputStream input =
+                        writeFile(store, "run" + index, 100).openInputStream()) {
+                    assertThat((byte) input.read()).isEqualTo(CONTENT[0]);
+                }
+            }
+            assertThat(system.getOpenFileDescriptorCount()).isLessThan(startCount + 250);
         }
     }
 

@@ -22,7 +22,7 @@ public final class RedirectedFile extends File {
     /** Returns the file to use instead of {@code localFile}, or nothing if the spill must go to local disk. */
     public static Optional<RedirectedFile> tryCreate(
             SpillStore store, File localFile, ReadFailureType readFailureType) {
-        return store.tryCreateFile(localFile.getName(), name -> new File(localFile.getPath() + ".tail"))
+        return store.tryCreateFile(localFile.getName(), name -> new File(localFile.getParent(), name + ".tail"))
                 .map(content -> new RedirectedFile(localFile, content, readFailureType));
     }
 

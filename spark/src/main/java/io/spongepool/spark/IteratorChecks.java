@@ -1,6 +1,9 @@
 package io.spongepool.spark;
 
 import io.spongepool.adapter.FailureRecord;
+import io.spongepool.adapter.SpillStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -14,7 +17,7 @@ import scala.runtime.AbstractFunction1;
 
 /**
  * Makes an iterator return neither a row nor the end of the rows once its attempt has lost data, even if job code
- * ignored that. Thread-safe.
+ * ignored that. Where rows can reach their consumer unchecked, the attempt's spills move to local disk. Thread-safe.
  */
 public final class IteratorChecks {
     private static final CheckedIteratorFactory ITERATOR_FACTORY = new CheckedIteratorFactory();
@@ -24,11 +27,11 @@ public final class IteratorChecks {
 
     private static final class Registration {
         final Object iterator;
-        final FailureRecord failureRecord;
+        final SpillStore store;
 
-        Registration(Object iterator, FailureRecord failureRecord) {
+        Registration(Object iterator, SpillStore store) {
             this.iterator = iterator;
-            this.failureRecord = failureRecord;
+            this.store = store;
         }
     }
 
@@ -44,7 +47,7 @@ public final class IteratorChecks {
         if (FailureRecord.hasAnyAttemptFailed()) {
             for (Registration registration : REGISTRATIONS) {
                 if (registration.iterator == iterator) {
-                    registration.failureRecord.checkOutput();
+                    registration.store.getFailureRecord().checkOutput();
                 }
             }
         }
@@ -52,8 +55,11 @@ public final class IteratorChecks {
 
     /** Called at the entry of an instrumented {@code forEachRemaining}, which may pass its action on. */
     public static <T> @Nullable Consumer<T> checkAction(Object iterator, @Nullable Consumer<T> action) {
-        return action == null || !isPlainLambda(action)
-                ? action
+        if (action == null) {
+            return null;
+        }
+        return !isPlainLambda(action)
+                ? migrateSpillsForAction(iterator, action)
                 : row -> {
                     checkIterator(iterator);
                     action.accept(row);
@@ -63,7 +69,7 @@ public final class IteratorChecks {
     /** The same for Scala's {@code foreach}. */
     public static <T, R> Function1<T, R> checkAction(Object iterator, Function1<T, R> action) {
         if (!isPlainLambda(action)) {
-            return action;
+            return migrateSpillsForAction(iterator, action);
         }
         return new AbstractFunction1<T, R>() {
             @Override
@@ -79,27 +85,73 @@ public final class IteratorChecks {
         return ITERATOR_FACTORY.wrapIterator(rows, failureRecord);
     }
 
-    /** For a consumer in a job or a plugin, which may cast {@code rows} to the class that its own code has returned. */
-    @SuppressWarnings("deprecation") // Scala 2.12 lacks the successor of JavaConverters.
-    static <T> Iterator<T> checkPreservingClass(Iterator<T> rows, FailureRecord failureRecord) {
-        failureRecord.checkOutput();
-        if (!rows.getClass().getName().endsWith("$JIteratorWrapper")) {
-            return !isPlainLibraryIterator(rows) && tryRegister(rows, failureRecord)
-                    ? rows
-                    : wrapIterator(rows, failureRecord);
+    /** For a consumer in a job, which may cast {@code rows} to the class that its own code has returned. */
+    static <T> Iterator<T> checkPreservingClass(Iterator<T> rows, SpillStore store) {
+        store.getFailureRecord().checkOutput();
+        Object original = unwrapIterator(rows);
+        if (original == null) {
+            return rows;
         }
-        // Spark's Java API wraps a job's iterator, and unwraps it again for the job's next function.
-        java.util.Iterator<T> original = JavaConverters.asJavaIterator(rows);
-        boolean keepsIterator = original == null
-                || (!isPlainLibraryIterator(original)
-                        && (tryRegister(original, failureRecord) || tryRegister(rows, failureRecord)));
-        return keepsIterator
-                ? rows
-                : JavaConverters.asScalaIterator(CheckedJavaIterator.wrapIterator(original, failureRecord));
+        if (isPlainLibraryIterator(original)) {
+            return wrapLibraryIterator(rows, original, store.getFailureRecord());
+        }
+        if (Jvm.INSTRUMENTER.tryInstrument(original.getClass())) {
+            REGISTRATIONS.add(new Registration(original, store));
+        } else {
+            migrateSpills(store, "its action reads a " + original.getClass().getName());
+        }
+        return rows;
     }
 
-    static void removeRegistrations(FailureRecord failureRecord) {
-        REGISTRATIONS.removeIf(registration -> registration.failureRecord == failureRecord);
+    /** For a plugin's shuffle writer, which may read the fields of any iterator that is not wrapped. */
+    static <T> Iterator<T> checkPluginRows(Iterator<T> rows, SpillStore store, Object writer) {
+        store.getFailureRecord().checkOutput();
+        Object original = unwrapIterator(rows);
+        if (original != null && isPlainLibraryIterator(original)) {
+            return wrapLibraryIterator(rows, original, store.getFailureRecord());
+        }
+        migrateSpills(store, "its shuffle writer is " + writer.getClass().getName());
+        return checkPreservingClass(rows, store);
+    }
+
+    static void removeRegistrations(SpillStore store) {
+        REGISTRATIONS.removeIf(registration -> registration.store == store);
+    }
+
+    /** Spark's Java API wraps a job's iterator, and unwraps it again for the job's next function. */
+    @SuppressWarnings("deprecation") // Scala 2.12 lacks the successor of JavaConverters.
+    private static @Nullable Object unwrapIterator(Iterator<?> rows) {
+        return rows.getClass().getName().endsWith("$JIteratorWrapper") ? JavaConverters.asJavaIterator(rows) : rows;
+    }
+
+    @SuppressWarnings({"deprecation", "unchecked"}) // As above; original returns the elements of rows.
+    private static <T> Iterator<T> wrapLibraryIterator(Iterator<T> rows, Object original, FailureRecord failureRecord) {
+        return original == rows
+                ? wrapIterator(rows, failureRecord)
+                : JavaConverters.asScalaIterator(
+                        CheckedJavaIterator.wrapIterator((java.util.Iterator<T>) original, failureRecord));
+    }
+
+    /** {@code iterator} may pass an action that cannot be wrapped on to another iterator, which is not checked. */
+    private static <A> A migrateSpillsForAction(Object iterator, A action) {
+        for (Registration registration : REGISTRATIONS) {
+            if (registration.iterator == iterator) {
+                migrateSpills(
+                        registration.store,
+                        "its rows go to a " + action.getClass().getName());
+            }
+        }
+        return action;
+    }
+
+    /** A loss until the end of this call fails the attempt before its consumer has a row, and none can follow. */
+    private static void migrateSpills(SpillStore store, String reason) {
+        try {
+            store.migrateToLocalDisk(reason);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+        store.getFailureRecord().checkOutput();
     }
 
     /** Such classes are not instrumented, because the whole JVM uses them. */
@@ -122,10 +174,5 @@ public final class IteratorChecks {
 
     private static boolean isLibraryClass(Class<?> type) {
         return type.getName().startsWith("java.") || type.getName().startsWith("scala.");
-    }
-
-    private static boolean tryRegister(Object iterator, FailureRecord failureRecord) {
-        return Jvm.INSTRUMENTER.tryInstrument(iterator.getClass())
-                && REGISTRATIONS.add(new Registration(iterator, failureRecord));
     }
 }

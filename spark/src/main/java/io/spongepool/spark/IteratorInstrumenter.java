@@ -46,7 +46,7 @@ final class IteratorInstrumenter extends ClassValue<Boolean> implements ClassFil
         return instrumenter;
     }
 
-    /** Returns false if {@code hasNext} cannot be instrumented, as in a class of the JDK. */
+    /** Returns false if {@code hasNext} or {@code next} cannot be instrumented, as in a class of the JDK. */
     boolean tryInstrument(Class<?> iteratorClass) {
         return get(iteratorClass);
     }
@@ -59,7 +59,8 @@ final class IteratorInstrumenter extends ClassValue<Boolean> implements ClassFil
             tryRetransform(type);
         }
         try {
-            return tryRetransform(iteratorClass.getMethod("hasNext").getDeclaringClass());
+            return tryRetransform(iteratorClass.getMethod("hasNext").getDeclaringClass())
+                    && tryRetransform(iteratorClass.getMethod("next").getDeclaringClass());
         } catch (NoSuchMethodException | LinkageError e) {
             return false;
         }

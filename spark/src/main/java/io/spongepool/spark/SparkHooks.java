@@ -62,7 +62,7 @@ public final class SparkHooks {
         RUNNING_TASK.remove();
         TaskState task = context == null ? null : TASKS.remove(context);
         if (task != null) {
-            IteratorChecks.removeRegistrations(task.store.getFailureRecord());
+            IteratorChecks.removeRegistrations(task.store);
             task.store.close();
             task.store.publishCounters((counter, value) -> TaskAccumulators.reportValue(context, counter, value));
             // The action's function and the listeners are downstream of every other check.
@@ -72,7 +72,7 @@ public final class SparkHooks {
 
     /**
      * A plugin's writer, such as Comet's, may take an iterator of its own RDD apart and read the rows without it. So
-     * unless the iterator is Scala's, the task's later spills go to local disk.
+     * unless the iterator is wrapped, the task's spills move to local disk.
      */
     public static <K, V> void writeShuffle(ShuffleWriter<K, V> writer, @Nullable Iterator<Product2<K, V>> rows)
             throws IOException {
@@ -81,10 +81,7 @@ public final class SparkHooks {
             return;
         }
         TaskState task = findTask();
-        if (task != null && rows != null && !rows.getClass().getName().startsWith("scala.")) {
-            task.store.bypassPool("its shuffle writer is " + writer.getClass().getName());
-        }
-        writer.write(checkJobRows(rows));
+        writer.write(task == null || rows == null ? rows : IteratorChecks.checkPluginRows(rows, task.store, writer));
         checkFailure();
     }
 
@@ -97,9 +94,7 @@ public final class SparkHooks {
     /** Checks the rows that go to a job's or a plugin's code. A job may pass null to its own function. */
     public static <T> @Nullable Iterator<T> checkJobRows(@Nullable Iterator<T> rows) {
         TaskState task = findTask();
-        return task == null || rows == null
-                ? rows
-                : IteratorChecks.checkPreservingClass(rows, task.store.getFailureRecord());
+        return task == null || rows == null ? rows : IteratorChecks.checkPreservingClass(rows, task.store);
     }
 
     /** Adds up the blocks that a shuffle reader will fetch. Each element is an executor and its (id, size, index). */

@@ -208,7 +208,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
                     .hasSize(IgnoredFailureJobs.JOB_COUNT)
                     .allMatch(result -> result.endsWith("=[" + IgnoredFailureJobs.ROW_COUNT + "]"));
             assertThat(job.findLogLines("Ignored after "))
-                    .hasSize(IgnoredFailureJobs.JOB_COUNT)
+                    .hasSize(IgnoredFailureJobs.JOB_COUNT - IgnoredFailureJobs.UNCHECKED_JOB_COUNT)
                     .allMatch(line -> line.contains("Spongepool could not read"));
             assertThat(job.findLogLines("Lost task 0.0")).anyMatch(line -> line.contains("Spongepool could not read"));
         }

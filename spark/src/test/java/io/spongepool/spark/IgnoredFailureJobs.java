@@ -6,11 +6,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Paths;
 import java.nio.file.StandardOpenOption;
+import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
@@ -44,7 +47,11 @@ import scala.collection.AbstractIterator;
 
 /** One job for each way in which a task publishes output. Each counts spilled rows and ignores any failure. */
 final class IgnoredFailureJobs {
-    static final int JOB_COUNT = 14;
+    static final int JOB_COUNT = 18;
+
+    /** The jobs whose consumer the agent cannot check. Their spills move to local disk, so no read fails. */
+    static final int UNCHECKED_JOB_COUNT = 4;
+
     static final long ROW_COUNT = 30_000;
 
     /** Counts down in the executor. */
@@ -81,6 +88,29 @@ final class IgnoredFailureJobs {
         }
     }
 
+    private static final class DelegatingIterator implements Iterator<Long> {
+        private final Iterator<Long> counts;
+
+        DelegatingIterator(Iterator<Long> counts) {
+            this.counts = counts;
+        }
+
+        @Override
+        public boolean hasNext() {
+            return counts.hasNext();
+        }
+
+        @Override
+        public Long next() {
+            return counts.next();
+        }
+
+        @Override
+        public void forEachRemaining(Consumer<? super Long> action) {
+            counts.forEachRemaining(action);
+        }
+    }
+
     private static final class CountPairIterator extends AbstractIterator<Product2<Long, Long>> {
         private final CountIterator counts;
 
@@ -99,6 +129,23 @@ final class IgnoredFailureJobs {
         }
     }
 
+    private static final class SinkConsumer implements Consumer<Long> {
+        private final String path;
+
+        SinkConsumer(String path) {
+            this.path = path;
+        }
+
+        @Override
+        public void accept(Long count) {
+            try {
+                appendCount(path, count);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
     private static final class CommittingWriter extends ShuffleWriter<Long, Long> {
         private final String path;
 
@@ -108,7 +155,12 @@ final class IgnoredFailureJobs {
 
         @Override
         public void write(scala.collection.Iterator<Product2<Long, Long>> rows) throws IOException {
-            appendCount(path, ((CountPairIterator) rows).next()._2());
+            // As Comet does, it takes an iterator of its own class apart.
+            appendCount(
+                    path,
+                    rows instanceof CountPairIterator
+                            ? ((CountPairIterator) rows).counts.next()
+                            : rows.next()._2());
         }
 
         @Override
@@ -142,7 +194,11 @@ final class IgnoredFailureJobs {
         jobs.put("external-sink", this::countIntoExternalSink);
         jobs.put("own-iterator-sink", this::countThroughOwnIteratorIntoSink);
         jobs.put("own-iterator-checkpoint", () -> countIntoCheckpoint(createOwnIteratorRdd()));
-        jobs.put("own-iterator-shuffle-plugin", this::countThroughOwnIteratorIntoShufflePlugin);
+        jobs.put("own-iterator-shuffle-plugin", () -> countIntoShufflePlugin(/* keepsClass= */ true));
+        jobs.put("scala-iterator-shuffle-plugin", () -> countIntoShufflePlugin(/* keepsClass= */ false));
+        jobs.put("list-iterator", () -> traverseIntoSink(createListIteratorRdd(), "list-sink"));
+        jobs.put("scanner", this::countThroughScannerIntoSink);
+        jobs.put("delegated-traversal", this::countThroughDelegateIntoSink);
         jobs.put("overridden-traversal", () -> traverseIntoSink(createOwnIteratorRdd(), "traversal-sink"));
         jobs.put("primitive-iterator", () -> traverseIntoSink(createPrimitiveIteratorRdd(), "primitive-sink"));
         jobs.put("default-state", () -> countIntoState("HDFSBackedStateStoreProvider", "1.delta"));
@@ -201,14 +257,15 @@ final class IgnoredFailureJobs {
     }
 
     /** Calls the hook directly, with a writer that commits inside write(), as a remote shuffle service does. */
-    private List<Long> countThroughOwnIteratorIntoShufflePlugin() throws IOException {
-        String path = Files.createFile(Paths.get(directory, "shuffle-service")).toString();
+    private List<Long> countIntoShufflePlugin(boolean keepsClass) throws IOException {
+        String path = Files.createFile(Paths.get(directory, "shuffle-service-" + keepsClass))
+                .toString();
         String barrierDirectory = directory;
         sortRows().foreachPartition(rows -> {
             // The sort must spill before the hook sends later spills to local disk.
             if (rows.hasNext()) {
-                SparkHooks.writeShuffle(
-                        new CommittingWriter(path), new CountPairIterator(new CountIterator(rows, barrierDirectory)));
+                CountPairIterator pairs = new CountPairIterator(new CountIterator(rows, barrierDirectory));
+                SparkHooks.writeShuffle(new CommittingWriter(path), keepsClass ? pairs : pairs.take(1));
             }
         });
         return readCounts(path);
@@ -216,14 +273,52 @@ final class IgnoredFailureJobs {
 
     private List<Long> traverseIntoSink(JavaRDD<Long> countRdd, String sinkName) throws IOException {
         String path = Files.createFile(Paths.get(directory, sinkName)).toString();
-        countRdd.foreachPartition(counts -> counts.forEachRemaining(count -> {
-            try {
-                appendCount(path, count);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }));
+        countRdd.foreachPartition(counts -> counts.forEachRemaining(count -> new SinkConsumer(path).accept(count)));
         return readCounts(path);
+    }
+
+    private List<Long> countThroughDelegateIntoSink() throws IOException {
+        String path = Files.createFile(Paths.get(directory, "delegate-sink")).toString();
+        String barrierDirectory = directory;
+        spillRows()
+                .mapPartitions(rows -> new DelegatingIterator(new CountIterator(rows, barrierDirectory)))
+                .foreachPartition(counts -> counts.forEachRemaining(new SinkConsumer(path)));
+        return readCounts(path);
+    }
+
+    private List<Long> countThroughScannerIntoSink() throws IOException {
+        String path = Files.createFile(Paths.get(directory, "scanner-sink")).toString();
+        String barrierDirectory = directory;
+        spillRows()
+                .mapPartitions(rows -> new Scanner(text ->
+                        text.append(countRows(rows, barrierDirectory) + " ").position()))
+                .foreachPartition(tokens -> appendCount(path, ((Scanner) tokens).nextLong()));
+        return readCounts(path);
+    }
+
+    private JavaRDD<Long> createListIteratorRdd() {
+        String barrierDirectory = directory;
+        return spillRows()
+                .mapPartitions(rows -> createLazyList(rows, barrierDirectory).listIterator());
+    }
+
+    private static List<Long> createLazyList(Iterator<Row> rows, String barrierDirectory) {
+        return new AbstractList<Long>() {
+            @Override
+            public Long get(int index) {
+                return countRows(rows, barrierDirectory);
+            }
+
+            @Override
+            public int size() {
+                return 1;
+            }
+        };
+    }
+
+    /** Returns rows whose sort has spilled before the task's action starts. */
+    private JavaRDD<Row> spillRows() {
+        return sortRows().mapPartitions(rows -> rows.hasNext() ? rows : Collections.<Row>emptyIterator());
     }
 
     private JavaRDD<Long> createPrimitiveIteratorRdd() {
