@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logs that engines write for unusual jobs. */
 class OrdinaryLogsTest {
+    private static final long START_MILLIS = 1_700_000_000_000L;
+
     @TempDir
     Path directory;
 
@@ -84,6 +86,54 @@ class OrdinaryLogsTest {
                 directory.resolve("log"), Files.readString(SPARK_PLAIN).replace(end, events + end));
 
         assertThat(runReport("--json", log).getOnlyJob().get("status").asText()).isEqualTo(expectedStatus);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Job 9 cancelled ", "Job 9 cancelled because SparkContext was shut down"})
+    void keepsSparkFailureWhenOtherSideOfJoinIsCancelled(String message) throws IOException {
+        String jobEnd = """
+                {"Event":"SparkListenerJobEnd","Job ID":%d,"Job Result":{"Exception":{"Message":"%s"}}}
+                """;
+        Path log = writeSparkLog(
+                """
+                {"Event":"SparkListenerJobStart","Job ID":8}
+                {"Event":"SparkListenerJobStart","Job ID":9}
+                """ + String.format(jobEnd, 8, "Job aborted due to stage failure") + String.format(jobEnd, 9, message));
+
+        assertThat(runReport("--json", log).getOnlyJob().get("status").asText()).isEqualTo("failed");
+    }
+
+    /** Each of 30 tasks of one minute saves 1.875 ms for each of its 4,096 MiB. */
+    @ParameterizedTest
+    @CsvSource({"1, 30", "3, 10", "30, 1"})
+    void addsSavedTimeOfTasksThatRunInTurn(int slotCount, int waveCount) throws IOException {
+        StringBuilder events = new StringBuilder();
+        for (int index = 0; index < 30; index++) {
+            long startMillis = START_MILLIS + index / slotCount * 60_000L;
+            events.append("""
+                    {"Event":"SparkListenerTaskEnd","Stage ID":0,"Task End Reason":{"Reason":"Success"},\
+                    "Task Info":{"Task ID":%1$d,"Index":%1$d,"Host":"worker","Launch Time":%2$d,"Finish Time":%3$d,\
+                    "Accumulables":[]},"Task Metrics":{"Disk Bytes Spilled":4294967296}}
+                    """.formatted(index, startMillis, startMillis + 60_000));
+        }
+        ReportRun run = runReport(
+                "--json",
+                "--disk-rate=1000 MiB/s",
+                "--link-rate=17000 MiB/s",
+                "--page-cache=0",
+                writeSparkLog(events.toString()));
+
+        assertThat(run.getTotal("estimated_saved_millis")).isBetween(waveCount * 7679L, waveCount * 7680L);
+    }
+
+    /** Returns the log of an application of one hour. */
+    private Path writeSparkLog(String events) throws IOException {
+        return Files.writeString(
+                directory.resolve("log"), """
+                {"Event":"SparkListenerLogStart","Spark Version":"3.5.10"}
+                {"Event":"SparkListenerApplicationStart","App ID":"app","App Name":"job","User":"user","Timestamp":%d}
+                %s{"Event":"SparkListenerApplicationEnd","Timestamp":%d}
+                """.formatted(START_MILLIS, events, START_MILLIS + 3_600_000));
     }
 
     /** The task that spills is the longest of its stage. Each MiB costs 2 ms on the disk, and 0.125 ms on the link. */

@@ -135,8 +135,7 @@ final class SparkEventParser extends EventParser {
             case "SparkListenerJobStart" -> runningJobIds.add(JSON.readValue(parser, JobEvent.class).id);
             case "SparkListenerJobEnd" -> {
                 JobEvent event = JSON.readValue(parser, JobEvent.class);
-                runningJobIds.remove(event.id);
-                lastJobStatus = classifyResult(event.result);
+                handleJobEnd(event);
             }
             default -> {
                 for (; parser.hasToken(JsonToken.FIELD_NAME); parser.nextToken()) {
@@ -147,8 +146,20 @@ final class SparkEventParser extends EventParser {
         }
     }
 
-    /** Adaptive queries cancel the jobs that they no longer need, which is no failure. */
-    private static Job.Status classifyResult(@Nullable JobResult result) {
+    /** A job that is cut off after another one has failed, such as the other side of a join, does not hide that failure. */
+    private void handleJobEnd(JobEvent event) {
+        boolean isCutOff = !runningJobIds.remove(event.id) && lastJobStatus == Job.Status.FAILED;
+        Job.Status status = classifyResult(event.result);
+        if (status == Job.Status.FAILED) {
+            runningJobIds.clear();
+        }
+        if (status != null && !(status == Job.Status.KILLED && isCutOff)) {
+            lastJobStatus = status;
+        }
+    }
+
+    /** Returns null for a cancelled job. Adaptive queries cancel the jobs that they no longer need, and those of a failure. */
+    private static Job.@Nullable Status classifyResult(@Nullable JobResult result) {
         if (result == null || result.exception == null) {
             return Job.Status.FINISHED;
         }
@@ -156,7 +167,7 @@ final class SparkEventParser extends EventParser {
         if (message.contains("SparkContext was shut down")) {
             return Job.Status.KILLED;
         }
-        return message.matches("(?s)(\\[\\w+\\] )?Job \\d+ cancelled.*") ? Job.Status.FINISHED : Job.Status.FAILED;
+        return message.matches("(?s)(\\[\\w+\\] )?Job \\d+ cancelled.*") ? null : Job.Status.FAILED;
     }
 
     private void handleTaskEnd(TaskEnd event) {

@@ -34,16 +34,9 @@ final class JobSummary {
         }
     }
 
-    /** The run time of a stage's longest task, as estimated without and with Spongepool. */
-    private record LongestTasks(long stockMillis, long poolMillis) {
-        LongestTasks merge(LongestTasks other) {
-            return new LongestTasks(Math.max(stockMillis, other.stockMillis), Math.max(poolMillis, other.poolMillis));
-        }
-    }
-
     private final Map<String, Stage> stages = new HashMap<>();
     private final GainModel gainModel;
-    private final Map<String, LongestTasks> longestTasksByStage = new HashMap<>();
+    private final Map<String, StageDuration> durationsByStage = new HashMap<>();
     private final Set<String> hosts = new TreeSet<>();
     private final Timeline timeline = new Timeline();
     private final TopList<Task> largestTasks;
@@ -65,10 +58,9 @@ final class JobSummary {
         if (task.succeeded()) {
             stages.put(
                     task.stage(), stages.getOrDefault(task.stage(), Stage.EMPTY).plus(task, 1));
-            longestTasksByStage.merge(
-                    task.stage(),
-                    new LongestTasks(gainModel.estimateStockMillis(task), gainModel.estimatePoolMillis(task)),
-                    LongestTasks::merge);
+            durationsByStage
+                    .computeIfAbsent(task.stage(), stage -> new StageDuration())
+                    .addTask(task, gainModel);
         }
         if (task.spill().spilledBytes() > 0) {
             spillingTaskCount++;
@@ -111,10 +103,10 @@ final class JobSummary {
                 log.getLastFile().toString());
     }
 
-    /** A stage ends with its longest task. Stages can overlap, so a job on local files saves at most its run time. */
+    /** Stages can overlap, so a job on local files saves at most its run time. */
     private long estimateSavedMillis(Job job) {
-        long savedMillis = longestTasksByStage.values().stream()
-                .mapToLong(stage -> stage.stockMillis - stage.poolMillis)
+        long savedMillis = durationsByStage.values().stream()
+                .mapToLong(StageDuration::estimateSavedMillis)
                 .sum();
         return spill.getPoolBytes() > 0
                 ? savedMillis
