@@ -1,5 +1,7 @@
 package io.spongepool.adapter;
 
+import java.util.function.ToIntBiFunction;
+
 /**
  * Gives a task one attempt on local disk before its job fails. An attempt cannot learn whether its predecessors failed
  * or were killed, so it uses the pool unless enough of them may have failed to make it the last.
@@ -7,6 +9,8 @@ package io.spongepool.adapter;
 public final class RetryPolicy {
     /** The default of MapReduce, Tez and Spark. */
     public static final int DEFAULT_MAX_FAILURE_COUNT = 4;
+
+    public static final String TEZ_PROPERTY = "tez.am.task.max.failed.attempts";
 
     /** Each restart of a MapReduce application master adds this to the attempt numbers, and resets the failures. */
     private static final int MAPREDUCE_ATTEMPTS_PER_MASTER = 1000;
@@ -26,6 +30,15 @@ public final class RetryPolicy {
     /** As {@link #isLastAttempt}, for the number in a MapReduce attempt's id. */
     public static boolean isLastMapReduceAttempt(int attemptNumber, int maxFailureCount) {
         return isLastAttempt(attemptNumber % MAPREDUCE_ATTEMPTS_PER_MASTER, maxFailureCount);
+    }
+
+    /** {@code getter} is a Hadoop configuration's {@code getInt}. A local job accepts any text, since it never retries. */
+    public static int readMaxFailureCount(String property, ToIntBiFunction<String, Integer> getter) {
+        try {
+            return getter.applyAsInt(property, DEFAULT_MAX_FAILURE_COUNT);
+        } catch (NumberFormatException e) {
+            return DEFAULT_MAX_FAILURE_COUNT;
+        }
     }
 
     /** Returns the MapReduce property that holds {@code maxFailureCount}. */

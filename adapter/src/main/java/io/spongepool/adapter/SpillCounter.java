@@ -39,4 +39,9 @@ public enum SpillCounter {
         /** {@code delta} is never zero. It is negative if staged bytes have moved to another tier. */
         void incrementCounter(SpillCounter counter, long delta);
     }
+
+    /** Returns what to add to a task's {@code currentValue}. A task counts one fallback, although it may have two stores. */
+    public long limitIncrement(long currentValue, long delta) {
+        return name().startsWith("FALLBACK_") && currentValue > 0 ? 0 : delta;
+    }
 }

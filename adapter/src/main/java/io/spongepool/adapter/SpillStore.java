@@ -143,8 +143,8 @@ public final class SpillStore implements AutoCloseable {
 
     /**
      * Moves all files to local disk, and sends later ones there, so that no later failure of Spongepool can reach the
-     * engine. Open input streams stay valid, and a file that is still being written moves when it is sealed. The session
-     * closes after the last file. It does not warn, and counts as a fallback only if the attempt spills.
+     * engine. Open input streams stay valid, and a file that is still being written moves when it is sealed. It does not
+     * warn, and counts as a fallback only if the attempt spills.
      *
      * @throws IOException if a file is lost or cannot be copied, in which case the remaining files stay in Spongepool
      */
@@ -161,7 +161,13 @@ public final class SpillStore implements AutoCloseable {
         for (StoredFile file : poolFiles) {
             file.migrateHead();
         }
-        closeSessionIfMigrated();
+    }
+
+    /** Closes the session if {@link #migrateToLocalDisk} has left it no file. The local files stay readable. */
+    public void closeSessionIfMigrated() {
+        if (isMigrating && poolFiles.isEmpty()) {
+            closeSession();
+        }
     }
 
     /** Returns whether any file has not been deleted, in Spongepool or on local disk. */
@@ -233,7 +239,14 @@ public final class SpillStore implements AutoCloseable {
 
     /** An announcement costs a message, so it is repeated only after a change of an eighth. */
     private void announceSize(SpillSession current) {
-        long bytes = sizeEstimator.getAsLong();
+        long bytes;
+        try {
+            bytes = sizeEstimator.getAsLong();
+        } catch (RuntimeException e) {
+            // The estimate is only a hint, and reads the engine's state from any thread that spills.
+            LOGGER.debug("Cannot estimate the spilled bytes of {}", taskName, e);
+            return;
+        }
         if (bytes > 0 && Math.abs(bytes - announcedBytes) > announcedBytes / 8) {
             if (announcedBytes == 0) {
                 LOGGER.info("{} expects to spill {} bytes", taskName, bytes);
@@ -264,17 +277,8 @@ public final class SpillStore implements AutoCloseable {
         return isMigrating;
     }
 
-    /** Takes no lock, because the caller holds that of {@code file}. */
     void removePoolFile(StoredFile file) {
-        if (poolFiles.remove(file)) {
-            closeSessionIfMigrated();
-        }
-    }
-
-    private void closeSessionIfMigrated() {
-        if (isMigrating && poolFiles.isEmpty()) {
-            closeSession();
-        }
+        poolFiles.remove(file);
     }
 
     void recordSealedFile(long poolBytes) {
@@ -311,6 +315,7 @@ public final class SpillStore implements AutoCloseable {
     private void openSession() {
         long startNanos = System.nanoTime();
         try {
+            ClientMemoryLimit.applyDefault();
             session =
                     SpillSession.open(socket.isEmpty() ? SpillSession.getDefaultSocket() : Paths.get(socket), taskName);
             if (openListener != null) {

@@ -105,6 +105,22 @@ class SpillStoreTest {
     }
 
     @Test
+    void usesPoolIfSizeEstimatorThrows() throws IOException {
+        try (SpillStore store = createStore(0)) {
+            store.setSizeEstimator(() -> {
+                throw new IllegalStateException("Too many counters");
+            });
+            assertThat(writeFile(store, "run", 1000).getLocalBytes()).isZero();
+        }
+    }
+
+    @Test
+    void usesDefaultForMalformedAttemptLimit() {
+        assertThat(RetryPolicy.readMaxFailureCount("limit", (name, defaultValue) -> Integer.parseInt("${unset}")))
+                .isEqualTo(RetryPolicy.DEFAULT_MAX_FAILURE_COUNT);
+    }
+
+    @Test
     void rejectsNegativeReadLength() throws IOException {
         try (SpillStore store = createStore(3);
                 StoredInputStream input = writeFile(store, "run", 100).openInputStream()) {
@@ -209,7 +225,9 @@ class SpillStoreTest {
                 verifyNextRange(input, 3 << 20);
 
                 store.migrateToLocalDisk("the test asks for it");
+                store.closeSessionIfMigrated();
                 unsealed.getOutputStream().close();
+                store.closeSessionIfMigrated();
 
                 await().atMost(Duration.ofSeconds(60))
                         .until(() -> cluster.getNode(0).getMetric("SESSIONS") == 0);
