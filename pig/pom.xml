@@ -13,6 +13,7 @@
 
   <properties>
     <agent.class>io.spongepool.pig.PigAgent</agent.class>
+    <tez.version>0.10.5</tez.version>
   </properties>
 
   <dependencies>
@@ -32,7 +33,7 @@
       <groupId>org.apache.pig</groupId>
       <artifactId>pig</artifactId>
       <version>0.18.0</version>
-      <scope>test</scope>
+      <scope>provided</scope>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>
@@ -57,6 +58,24 @@
       <artifactId>hadoop-common</artifactId>
       <version>3.4.3</version>
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.tez</groupId>
+      <artifactId>tez-api</artifactId>
+      <version>${tez.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.tez</groupId>
+      <artifactId>tez-dag</artifactId>
+      <version>${tez.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.tez</groupId>
+      <artifactId>tez-mapreduce</artifactId>
+      <version>${tez.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.antlr</groupId>

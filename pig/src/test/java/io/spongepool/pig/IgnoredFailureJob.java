@@ -3,8 +3,10 @@ package io.spongepool.pig;
 import io.spongepool.agent.JobBarrier;
 import io.spongepool.agent.Payloads;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.pig.EvalFunc;
@@ -20,7 +22,10 @@ import org.apache.pig.data.TupleFactory;
 public final class IgnoredFailureJob {
     private IgnoredFailureJob() {}
 
-    /** The arguments are the first bag's row count and an optional "fetch". The working directory has the barrier and the output. */
+    /**
+     * The arguments are the first bag's row count and an optional "fetch" or "shuffle". The working directory has the
+     * barrier and the output.
+     */
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of("").toRealPath();
         PigServer pig = SkewedGroupJob.createPigServer(directory.toString());
@@ -30,16 +35,31 @@ public final class IgnoredFailureJob {
                     sizes = LOAD '%s' AS (row_count:int);
                     counts = FOREACH sizes GENERATE %s(row_count);
                     """.formatted(input, CountFunction.class.getName()));
-            if (arguments.length > 1) {
+            if (List.of(arguments).contains("fetch")) {
                 System.out.println("RESULT " + fetchCount(pig));
                 continue;
             }
-            Path output = directory.resolve("output-" + rowCount + "/part-m-00000");
-            ExecJob job = pig.store("counts", output.getParent().toString());
-            System.out.println("RESULT " + job.getStatus() + " "
-                    + (Files.exists(output) ? Files.readAllLines(output) : List.of()));
+            if (List.of(arguments).contains("shuffle")) {
+                // The function's task then has no output that is committed.
+                pig.registerQuery("counts = DISTINCT counts;");
+            }
+            Path output = directory.resolve("output-" + rowCount);
+            ExecJob job = pig.store("counts", output.toString());
+            System.out.println("RESULT " + job.getStatus() + " " + readRows(output));
         }
         pig.shutdown();
+    }
+
+    private static List<String> readRows(Path outputDirectory) throws IOException {
+        List<String> rows = new ArrayList<>();
+        if (Files.exists(outputDirectory)) {
+            try (DirectoryStream<Path> parts = Files.newDirectoryStream(outputDirectory, "part-*")) {
+                for (Path part : parts) {
+                    rows.addAll(Files.readAllLines(part));
+                }
+            }
+        }
+        return rows;
     }
 
     /** Pig runs this plan as a direct fetch, without a MapReduce job. */

@@ -122,6 +122,67 @@ class PigTest extends AbstractAgentTest {
         }
     }
 
+    @Test
+    void retriesTezVertexWithoutCommitIfFunctionIgnoresReadError() throws IOException {
+        List<String> options = new ArrayList<>(getAgentOptions());
+        options.addAll(List.of("-Dexectype=tez_local", "-Dtez.am.task.max.failed.attempts=2", "-Xmx400m"));
+        try (JobProcess job = startJob(options, IgnoredFailureJob.class, "80000", "shuffle")) {
+            job.waitForBarrier();
+            eraseLentMemory();
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).containsExactly("COMPLETED [80000]", "COMPLETED [1]");
+            assertThat(job.findLogLines("Ignored ")).hasSize(1);
+            assertThat(job.findLogLines("because its failure could fail the job"))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void keepsBagsOnLocalDiskOutsideCheckedTasksIfSparkIsPresent() throws IOException {
+        Files.createFile(Files.createDirectories(getPatchDirectory().resolve("org/apache/spark"))
+                .resolve("SparkEnv.class"));
+        try (JobProcess job = startJob(getAgentOptions(), BagTypesJob.class, ".")) {
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).hasSize(7);
+            assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isZero();
+        }
+    }
+
+    @Test
+    void freesSpillsOfFinishedTasksAndKeepsRetainedBagReadable() throws IOException {
+        try (JobProcess job = startJob(getAgentOptions(), RetainedBagJob.class)) {
+            job.waitForBarrier();
+            assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isPositive();
+            assertClusterIsEmpty();
+            assertThat(job.findFiles(getLocalSpillPrefix()))
+                    .as("the retained bag's file")
+                    .hasSize(1);
+            job.releaseBarrier();
+
+            assertThat(job.waitForResults()).containsExactly("COMPLETED", "FAILED", "" + RetainedBagJob.ROW_COUNT);
+            assertThat(job.findFiles(getLocalSpillPrefix())).isEmpty();
+        }
+    }
+
+    @Test
+    void pausesTaskWhileMemoryManagerWaitsForNode() throws Exception {
+        List<String> options = List.of(getAgentOptions().get(0), "-XX:+UseSerialGC", "-Xmn16m");
+        try (JobProcess job = startJob(options, GrowingBagsJob.class)) {
+            job.waitForBarrier();
+            getOwner().pause();
+            job.releaseBarrier();
+            job.waitUntil(() -> !job.findLogLines("memory handler call").isEmpty());
+            // Without the pause, the job fills the rest of its heap in about 3 s.
+            Thread.sleep(8000);
+            getOwner().resume();
+
+            assertThat(job.waitForResults()).containsExactly("" + GrowingBagsJob.ROW_COUNT);
+            assertThat(job.findLogLines("Spongepool is")).isEmpty();
+        }
+    }
+
     /** The bag's runs fit in the cluster, but their merged copy does not. */
     @Test
     void continuesRefusedMergeOnLocalDisk() throws IOException {
