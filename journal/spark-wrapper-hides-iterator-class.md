@@ -9,8 +9,8 @@
 - **Options rejected by reading.** Passing the job's iterator on unchecked lets a checkpoint keep a short file, because the
   first attempt's file wins. A proxy keeps interfaces but not casts to a class. Sending such tasks to local disk would exclude
   most jobs that end in `mapPartitions`, and comes too late for a sort that has already spilled.
-- **Limit.** The JDK's classes cannot call the agent. Their `ListIterator` or `Scanner` is checked when Spark
-  reads it, but not for each row when a Java action reads it; that task still fails at its commit or its end.
+- **Limit.** The JDK's classes cannot call the agent. A task whose action reads their `ListIterator` or `Scanner`
+  [moves its spills to local disk](spark-unchecked-rows-publish-partial-output.md).
 - **Tests.** The `own-iterator` jobs of `AbstractSparkTest.publishesNoOutputOfAttemptsThatIgnoreLostData`, and the case
   `spark-wrapper-hides-iterator-class`.
 - **Cost.** One retransformation for each iterator class and executor. After the first loss in an executor, each call of an

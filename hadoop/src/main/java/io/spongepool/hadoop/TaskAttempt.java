@@ -11,6 +11,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.LocalDirAllocator;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapred.Reporter;
+import org.apache.hadoop.mapreduce.Counter;
 import org.apache.hadoop.mapreduce.MRConfig;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
 import org.apache.hadoop.mapreduce.TaskType;
@@ -27,9 +28,8 @@ final class TaskAttempt implements SpillCounter.Sink {
     TaskAttempt(TaskAttemptID id, Configuration configuration, Reporter reporter) {
         this.configuration = configuration;
         this.reporter = reporter;
-        int maxFailureCount = configuration.getInt(
-                RetryPolicy.getMapReduceProperty(id.getTaskType() == TaskType.MAP),
-                RetryPolicy.DEFAULT_MAX_FAILURE_COUNT);
+        int maxFailureCount = RetryPolicy.readMaxFailureCount(
+                RetryPolicy.getMapReduceProperty(id.getTaskType() == TaskType.MAP), configuration::getInt);
         this.store = new SpillStore(
                 configuration.get(SpongepoolProperties.SOCKET),
                 id.toString(),
@@ -73,8 +73,8 @@ final class TaskAttempt implements SpillCounter.Sink {
 
     @Override
     public void incrementCounter(SpillCounter counter, long delta) {
-        reporter.getCounter(SpillCounter.MAPREDUCE_GROUP, counter.getFileSystemName())
-                .increment(delta);
+        Counter target = reporter.getCounter(SpillCounter.MAPREDUCE_GROUP, counter.getFileSystemName());
+        target.increment(counter.limitIncrement(target.getValue(), delta));
     }
 
     /** A run's name is not unique: a rename frees it, and the attempts of a local job share the directories. */

@@ -5,6 +5,7 @@ import static io.spongepool.hadoop.Fixtures.REDUCE_PLUGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.spongepool.adapter.ManualPage;
 import io.spongepool.adapter.SpillCounter;
 import io.spongepool.hadoop.TaskBarrier.Attempt;
 import io.spongepool.node.cluster.LocalCluster;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class YarnJobTest {
     private static final int WORKER_COUNT = 3;
     private static final String LOCAL_RUNNER = "-Dmapreduce.framework.name=local";
+    private static final String UBER_MODE = "-Dmapreduce.job.ubertask.enable=true";
 
     @AutoClose
     private static LocalCluster cluster;
@@ -85,6 +87,48 @@ class YarnJobTest {
         assertThat(sort.getCounter("FILE: Number of bytes written"))
                 .as("map output and job output only")
                 .isLessThan(210 * rowCount);
+    }
+
+    @Test
+    void runsSetUpsOfManualOnYarnAndAsUberAndLocalJobs() throws Exception {
+        ManualPage manual = ManualPage.readPage("hadoop", HadoopProcess.ADAPTER_JAR);
+        List<String> command = ManualPage.expandArguments("hadoop", manual.findBlock("hadoop jar"));
+        List<String> oneJob = command.subList(command.indexOf("terasort") + 1, command.indexOf("input"));
+        List<String> allJobs = manual.listSiteOptions("mapreduce.admin.user.env");
+        List<String> optOut = new ArrayList<>(allJobs);
+        optOut.addAll(ManualPage.expandArguments("hadoop", "hadoop " + manual.findBlock("MapOutputBuffer")));
+        Corpus corpus = Corpus.generateSkewed(directory.resolve("input"), 4000);
+        List<HadoopProcess> jobs = List.of(
+                startSetUp(corpus, "0", oneJob, UBER_MODE),
+                startSetUp(corpus, "1", allJobs, UBER_MODE),
+                startSetUp(corpus, "2", allJobs, "-Dmapreduce.job.ubertask.enable=false"),
+                startSetUp(corpus, "3", allJobs, LOCAL_RUNNER),
+                startSetUp(corpus, "4", optOut, LOCAL_RUNNER));
+
+        for (int index = 0; index < jobs.size(); index++) {
+            HadoopProcess job = jobs.get(index);
+            job.waitForExit(0);
+            corpus.verifyOutput(directory.resolve(Integer.toString(index)));
+            assertThat(job.readLog()).contains("uber mode : " + (index < 2));
+            assertThat(job.getCounter(SpillCounter.SPILLED_BYTES) > 0)
+                    .as("job %d uses the pool", index)
+                    .isEqualTo(index < 4);
+        }
+    }
+
+    /** Only {@code options} put the adapter on the class path of containers. */
+    private HadoopProcess startSetUp(Corpus corpus, String outputName, List<String> options, String modeOption)
+            throws IOException {
+        List<String> arguments = new ArrayList<>(options);
+        arguments.addAll(List.of(
+                modeOption,
+                "-Dmapreduce.application.classpath=" + yarn.getStockClassPath(),
+                corpus.directory().toString(),
+                directory.resolve(outputName).toString()));
+        return yarn.startProcess(
+                WordCountJob.class,
+                arguments,
+                "SPONGEPOOL_SOCKET=" + cluster.getNode(0).getSocket());
     }
 
     @Test

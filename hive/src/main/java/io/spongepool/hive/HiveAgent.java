@@ -27,13 +27,43 @@ public final class HiveAgent {
     /** Hive on Tez also passes MapReduce's options to its tasks, so a task may get the agent twice. */
     private static final AtomicBoolean IS_INSTALLED = new AtomicBoolean();
 
+    private static volatile @Nullable String socket;
+
     private HiveAgent() {}
 
     public static void premain(@Nullable String argument, Instrumentation instrumentation) {
         TezAgent.premain(argument, instrumentation);
+        if (argument != null) {
+            socket = argument;
+        }
         if (IS_INSTALLED.compareAndSet(false, true)) {
             SpillTransformer.installPlan(createPlan(), instrumentation);
+            SpillTransformer.installPlan(createPluginPlan(), instrumentation);
         }
+    }
+
+    static @Nullable String getSocket() {
+        return socket;
+    }
+
+    /** The plugins check Hadoop's version themselves. */
+    private static RewritePlan createPluginPlan() {
+        return new RewritePlan("Hadoop")
+                .addTaskClass(
+                        "org/apache/hadoop/mapred/MapTask",
+                        replaceClassLookup("getClasses", "[Ljava/lang/Class;)[Ljava/lang/Class;", "selectCollectors"))
+                .addTaskClass(
+                        "org/apache/hadoop/mapred/ReduceTask",
+                        replaceClassLookup(
+                                "getClass", "Ljava/lang/Class;Ljava/lang/Class;)Ljava/lang/Class;", "selectShuffle"));
+    }
+
+    private static CallSite replaceClassLookup(String methodName, String descriptorSuffix, String hookName) {
+        return new CallSite(
+                REPLACE,
+                "org/apache/hadoop/mapred/JobConf." + methodName + "(Ljava/lang/String;" + descriptorSuffix,
+                "io/spongepool/hive/MapReducePluginHooks." + hookName + "(" + JOB_CONF + "Ljava/lang/String;"
+                        + descriptorSuffix);
     }
 
     private static RewritePlan createPlan() {

@@ -15,6 +15,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hive.ql.exec.MapredContext;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapred.Reporter;
+import org.apache.hadoop.mapreduce.Counter;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,8 @@ public final class HiveHooks {
     public static MapredContext beginMapReduceAttempt(MapredContext context) {
         TaskAttemptID id = TaskAttemptID.forName(context.getJobConf().get(MRJobConfig.TASK_ATTEMPT_ID));
         if (id != null) {
-            int maxFailureCount = context.getJobConf()
-                    .getInt(RetryPolicy.getMapReduceProperty(context.isMap()), RetryPolicy.DEFAULT_MAX_FAILURE_COUNT);
+            int maxFailureCount = RetryPolicy.readMaxFailureCount(
+                    RetryPolicy.getMapReduceProperty(context.isMap()), context.getJobConf()::getInt);
             Attempt.begin(
                     id + " row containers",
                     RetryPolicy.isLastMapReduceAttempt(id.getId(), maxFailureCount),
@@ -96,8 +97,11 @@ public final class HiveHooks {
     }
 
     private static void incrementCounter(@Nullable Reporter reporter, SpillCounter counter, long delta) {
-        if (reporter != null) {
-            reporter.incrCounter(SpillCounter.MAPREDUCE_GROUP, counter.getFileSystemName(), delta);
+        Counter target = reporter == null
+                ? null
+                : reporter.getCounter(SpillCounter.MAPREDUCE_GROUP, counter.getFileSystemName());
+        if (target != null) {
+            target.increment(counter.limitIncrement(target.getValue(), delta));
         }
     }
 }

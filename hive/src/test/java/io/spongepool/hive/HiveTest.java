@@ -2,6 +2,7 @@ package io.spongepool.hive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.adapter.ManualPage;
 import io.spongepool.agent.JobBarrier;
 import io.spongepool.hadoop.Fixtures;
 import io.spongepool.hadoop.HadoopProcess;
@@ -69,6 +70,38 @@ class HiveTest extends AbstractYarnTest {
     void spillsWindowOnMapReduce() throws Exception {
         startClusters(configurePool(), 3);
         verifySpilledQueries(waitForResults(startWithAgent(createScript(WINDOW), MAPREDUCE)));
+    }
+
+    @Test
+    void runsMapReduceSetUpOfManualInEveryModeAndWithoutAgentOption() throws Exception {
+        tables = new SkewedTables(directory.resolve("small"), 20_000);
+        tables.writeFiles(1, 0);
+        startClusters(configurePool(), 3);
+        String setUp =
+                ManualPage.readPage("hive", System.getProperty("agent.jar")).findBlock("SET ");
+        String query = ": SELECT k, max(payload) FROM (SELECT * FROM facts DISTRIBUTE BY k) distributed GROUP BY k";
+        HiveScript script = createScript(
+                setUp + "yarn" + query,
+                "SET mapreduce.job.ubertask.enable=true",
+                "uber" + query,
+                "SET mapreduce.job.ubertask.enable=false",
+                "SET hive.exec.mode.local.auto=true",
+                "local" + query,
+                "SET hive.exec.mode.local.auto=false",
+                setUp.replaceAll("-javaagent:[^;]*", "-server") + "off" + query);
+        HadoopProcess client = script.startSession(
+                yarn, directory.resolve("agent"), List.of(MAPREDUCE, "-Dmapreduce.task.io.sort.mb=2"));
+        Map<String, JobResult> results = waitForResults(client);
+
+        assertThat(results).hasSize(4).allSatisfy((name, result) -> {
+            assertThat(result.digest()).isEqualTo(results.get("off").digest());
+            assertThat(result.getCounter("SPILLED_BYTES") > 0).as(name).isEqualTo(name.equals("yarn"));
+        });
+        assertThat(results.get("uber").getCounter("NUM_UBER_SUBREDUCES")).isPositive();
+        assertThat(client.readLog()).contains("Job running in-process");
+        assertThat(results.get("yarn").getCounter("SPILLED_BYTES"))
+                .as("the map's runs and the reducer's")
+                .isGreaterThanOrEqualTo(2 * results.get("yarn").getCounter("MAP_OUTPUT_MATERIALIZED_BYTES"));
     }
 
     @Test

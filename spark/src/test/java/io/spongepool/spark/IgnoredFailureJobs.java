@@ -154,6 +154,7 @@ final class IgnoredFailureJobs {
         }
 
         @Override
+        @SuppressWarnings("PatternMatchingInstanceof") // The jobs also run on Java 8.
         public void write(scala.collection.Iterator<Product2<Long, Long>> rows) throws IOException {
             // As Comet does, it takes an iterator of its own class apart.
             appendCount(

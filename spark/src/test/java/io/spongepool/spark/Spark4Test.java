@@ -2,6 +2,7 @@ package io.spongepool.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.adapter.ManualPage;
 import io.spongepool.adapter.SpillStore;
 import io.spongepool.agent.JobProcess;
 import io.spongepool.agent.Payloads;
@@ -36,6 +37,41 @@ class Spark4Test extends AbstractSparkTest {
     @Override
     protected List<String> readEngineJars() throws IOException {
         return readClassPath("target/classpath");
+    }
+
+    /** {@code marker} selects the manual's options, after its lines for all jobs if {@code hasDefaults}. */
+    @ParameterizedTest
+    @CsvSource({
+        "'local-cluster[1,1,1024]', false, spark-submit, true",
+        "local, false, --driver-java-options, true",
+        "'local-cluster[1,1,1024]', true, '', true",
+        "local, true, --conf spark.executor.default, false"
+    })
+    void runsSetUpOfManual(String master, boolean hasDefaults, String marker, boolean expectsPool) throws IOException {
+        ManualPage manual = ManualPage.readPage("spark", System.getProperty("agent.jar"));
+        Path home = createJobDirectory();
+        Files.writeString(Files.createDirectory(home.resolve("conf")).resolve("spark-defaults.conf"), """
+                spark.ui.enabled false
+                spark.master.rest.enabled false
+                spark.shuffle.spill.numElementsForceSpillThreshold 1000
+                spark.driver.extraClassPath %1$s
+                spark.executor.extraClassPath %1$s
+                %2$s""".formatted(
+                        getJobClassPath(), hasDefaults ? manual.findBlock("defaultJavaOptions -") : ""));
+        String options = marker.isEmpty()
+                ? ""
+                : marker.startsWith("--")
+                        ? manual.findInlineCode(marker)
+                        : manual.findBlock(marker).replace("spark-submit ", "").replace(" job.jar\n", "");
+        List<String> arguments = ManualPage.expandArguments(
+                "submit",
+                "submit --master '%s' %s --class %s spark-internal sort 5000 0"
+                        .formatted(master, options, SparkJobs.class.getName()));
+        try (JobProcess job = new SparkRuntime(readEngineJars(), 17, getJobClassPath())
+                .submitJob(home, arguments, getOwner().getSocket())) {
+            job.waitForResults();
+            assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL") > 0).isEqualTo(expectsPool);
+        }
     }
 
     @Test

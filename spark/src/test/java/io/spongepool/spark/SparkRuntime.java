@@ -1,5 +1,7 @@
 package io.spongepool.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spongepool.agent.JobProcess;
 import io.spongepool.client.testing.TestJdks;
 import java.io.IOException;
@@ -28,10 +30,7 @@ record SparkRuntime(List<String> jars, int javaVersion, String jobClassPath) {
     /** Settings lack the prefix {@code spark.}, except for JVM options of the driver, which start with a hyphen. */
     JobProcess startProcess(Path home, List<String> executorOptions, List<String> settings, String... command)
             throws IOException {
-        Path jarDirectory = Files.createDirectory(home.resolve("jars"));
-        for (String jar : jars) {
-            Files.createSymbolicLink(jarDirectory.resolve(Path.of(jar).getFileName()), Path.of(jar));
-        }
+        Path jarDirectory = linkJars(home);
         // Spark 3.3 logs nothing without a configuration file.
         Path logConfiguration = Files.writeString(home.resolve("log4j2.properties"), """
                 rootLogger.level = info
@@ -54,6 +53,37 @@ record SparkRuntime(List<String> jars, int javaVersion, String jobClassPath) {
         arguments.add("-Dspark.executor.extraClassPath=" + jobClassPath);
         arguments.addAll(List.of("-cp", jarDirectory + "/*:" + jobClassPath));
         arguments.addAll(List.of(command));
+        return new JobProcess(home, createBuilder(home, arguments), TestJdks.getHome(javaVersion));
+    }
+
+    /** Does what {@code spark-submit} does: it runs the command that Spark's launcher prints. */
+    JobProcess submitJob(Path home, List<String> submitArguments, Path socket) throws IOException {
+        List<String> launcher = new ArrayList<>(List.of(
+                TestJdks.getHome(javaVersion) + "/bin/java",
+                "-cp",
+                linkJars(home) + "/*",
+                "org.apache.spark.launcher.Main",
+                "org.apache.spark.deploy.SparkSubmit"));
+        launcher.addAll(submitArguments);
+        Process process = createBuilder(home, launcher)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        // The output starts with an empty line and the path of java.
+        List<String> words = List.of(new String(process.getInputStream().readAllBytes(), UTF_8).split("\0", 0));
+        ProcessBuilder builder = createBuilder(home, new ArrayList<>(words.subList(2, words.size())));
+        builder.environment().put("SPONGEPOOL_SOCKET", socket.toString());
+        return new JobProcess(home, builder, TestJdks.getHome(javaVersion));
+    }
+
+    private Path linkJars(Path home) throws IOException {
+        Path jarDirectory = Files.createDirectory(home.resolve("jars"));
+        for (String jar : jars) {
+            Files.createSymbolicLink(jarDirectory.resolve(Path.of(jar).getFileName()), Path.of(jar));
+        }
+        return jarDirectory;
+    }
+
+    private ProcessBuilder createBuilder(Path home, List<String> arguments) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(arguments);
         builder.environment().put("SPARK_HOME", home.toString());
         builder.environment()
@@ -61,8 +91,7 @@ record SparkRuntime(List<String> jars, int javaVersion, String jobClassPath) {
                         "SPARK_SCALA_VERSION",
                         jars.stream().anyMatch(jar -> jar.contains("spark-core_2.12")) ? "2.12" : "2.13");
         builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
-        Path javaHome = TestJdks.getHome(javaVersion);
-        builder.environment().put("JAVA_HOME", javaHome.toString());
-        return new JobProcess(home, builder, javaHome);
+        builder.environment().put("JAVA_HOME", TestJdks.getHome(javaVersion).toString());
+        return builder;
     }
 }

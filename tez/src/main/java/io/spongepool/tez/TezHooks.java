@@ -131,8 +131,7 @@ public final class TezHooks {
         try {
             Field field = RuntimeTask.class.getDeclaredField("tezConf");
             field.setAccessible(true);
-            return ((Configuration) field.get(task))
-                    .getInt("tez.am.task.max.failed.attempts", RetryPolicy.DEFAULT_MAX_FAILURE_COUNT);
+            return RetryPolicy.readMaxFailureCount(RetryPolicy.TEZ_PROPERTY, ((Configuration) field.get(task))::getInt);
         } catch (ReflectiveOperationException e) {
             // Every retry then uses local disk, which is safe for any limit.
             return 2;

@@ -2,6 +2,7 @@ package io.spongepool.tez;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.adapter.ManualPage;
 import io.spongepool.agent.JobBarrier;
 import io.spongepool.hadoop.Fixtures;
 import io.spongepool.hadoop.HadoopProcess;
@@ -60,6 +61,29 @@ class TezTest extends AbstractYarnTest {
         });
         assertThat(yarn.findLogLines("expects to spill")).isNotEmpty();
         assertThat(results.get("legacy-sorter").digest()).isEqualTo(computeWordCountDigest());
+    }
+
+    @Test
+    void spillsInLocalModeWithAgentInClient() throws Exception {
+        pool = configurePool().start();
+        List<String> arguments = new ArrayList<>(SPILL_OPTIONS);
+        arguments.addAll(List.of(
+                "-Dtez.local.mode=true",
+                "-Dtez.local.mode.without.network=true",
+                "-Dtez.runtime.optimize.local.fetch=true",
+                "-Dtez.staging-dir=" + directory.resolve("staging"),
+                directory.resolve("output").toString(),
+                describeWordCount("job", "")));
+        String agent = "-javaagent:" + System.getProperty("agent.jar") + "="
+                + getOwner().getSocket();
+        try (HadoopProcess client = new HadoopProcess(
+                List.of("env", "JDK_JAVA_OPTIONS=" + agent),
+                HadoopProcess.STOCK_CLASS_PATH,
+                ExampleJob.class.getName(),
+                arguments,
+                directory.resolve("client.log"))) {
+            assertThat(waitForWordCount(client).getCounter("SPILLED_BYTES")).isPositive();
+        }
     }
 
     @Test
@@ -251,7 +275,8 @@ class TezTest extends AbstractYarnTest {
     }
 
     private HadoopProcess startWithAgent(String dag) throws IOException {
-        return startSession("output", List.of(TezCluster.getAgentOption()), List.of(dag));
+        ManualPage manual = ManualPage.readPage("tez", System.getProperty("agent.jar"));
+        return startSession("output", manual.listSiteOptions("cmd-opts"), List.of(dag));
     }
 
     private HadoopProcess startSession(String outputName, List<String> sessionOptions, List<String> dags)
