@@ -93,7 +93,10 @@ public record StatusReport(
                     summary.node().rack(),
                     summary.state(),
                     summary.lentBytes(),
-                    summary.load().lendLimitBytes(),
+                    // Each chunk in lent memory also takes disk space.
+                    Math.min(
+                            summary.load().lendLimitBytes(),
+                            summary.lentBytes() + summary.load().diskFreeBytes()),
                     summary.heldDiskBytes(),
                     summary.load().diskFreeBytes(),
                     summary.storedBytes(),

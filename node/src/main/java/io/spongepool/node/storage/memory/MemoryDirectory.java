@@ -13,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -177,9 +178,15 @@ public final class MemoryDirectory {
         return new BackingFile(created.file(), file, created.fileKey(), false);
     }
 
-    /** Uses the first disk directory that works, other than that of {@code previous}. Without one, throws {@code cause}. */
+    /** Uses the working disk directory with the most free space, other than that of {@code previous}. Without one, throws {@code cause}. */
     BackingFile createOnDisk(Path file, Path previous, ContentWriter writer, IOException cause) throws IOException {
-        for (Path diskDirectory : diskDirectories.get()) {
+        // So the file takes disk.reserve only if no disk has room above it.
+        List<Path> candidates = diskDirectories.get().stream()
+                .map(directory -> Map.entry(directory, directory.toFile().getUsableSpace()))
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .map(Map.Entry::getKey)
+                .toList();
+        for (Path diskDirectory : candidates) {
             if (previous.startsWith(diskDirectory) && Files.exists(previous)) {
                 continue;
             }

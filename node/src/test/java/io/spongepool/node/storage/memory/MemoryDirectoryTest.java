@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +38,20 @@ class MemoryDirectoryTest {
         openDirectory().deleteOrphans();
         assertThat(foreignFiles).allSatisfy(file -> assertThat(file).exists());
         assertThat(leftover).doesNotExist();
+    }
+
+    @Test
+    void overflowsToDirectoryWithMostFreeSpace() throws IOException {
+        List<Path> directories = Stream.of(disk, Files.createDirectory(tmpfs.resolve("disk")))
+                .sorted(Comparator.comparingLong(path -> path.toFile().getUsableSpace()))
+                .toList();
+        MemoryDirectory directory = new MemoryDirectory(tmpfs.resolve("memory"), () -> directories);
+        Path file = directory.getPath().resolve("segment-1");
+
+        BackingFile backing = directory.createOnDisk(file, file, target -> {}, new IOException("full"));
+        backing.file().close();
+
+        assertThat(Files.getFileStore(backing.path())).isEqualTo(Files.getFileStore(directories.get(1)));
     }
 
     @Test
