@@ -33,6 +33,7 @@ final class NodeIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
     private static final long CONFLICT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long HOST_NAME_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final NodeConfig config;
     private final Path file;
@@ -80,25 +81,23 @@ final class NodeIdentity {
     }
 
     /**
-     * Passes the configured rack and machine id to {@code identityChanger} once {@code isSafe}, if they differ from the
-     * previous process's. Call it on {@code core}.
+     * Passes each change of the rack or machine id, also from the previous process's, to {@code identityChanger} once {@code
+     * isSafe}. Call it on {@code core}.
      */
     void updateWhenSafe(BooleanSupplier isSafe, Consumer<NodeInfo> identityChanger, Scheduler core) {
         NodeInfo target = createTargetIdentity();
-        if (target.equals(self)) {
-            return;
+        if (!target.equals(self) && isSafe.getAsBoolean()) {
+            LOG.info("This node is now on machine {} in rack {}", target.machineId(), target.rack());
+            self = target;
+            restoreFile();
+            identityChanger.accept(target);
         }
-        if (!isSafe.getAsBoolean()) {
-            core.schedule(UPDATE_INTERVAL_NANOS, () -> updateWhenSafe(isSafe, identityChanger, core));
-            return;
-        }
-        LOG.info("This node is now on machine {} in rack {}", target.machineId(), target.rack());
-        self = target;
-        restoreFile();
-        identityChanger.accept(target);
+        core.schedule(
+                target.equals(self) ? HOST_NAME_INTERVAL_NANOS : UPDATE_INTERVAL_NANOS,
+                () -> updateWhenSafe(isSafe, identityChanger, core));
     }
 
-    /** An automatic machine id follows the host name, which all nodes of a machine share, unless that is a duplicate. */
+    /** An automatic machine id follows the current host name, which all nodes of a machine share, unless that is a duplicate. */
     private NodeInfo createTargetIdentity() {
         NodeInfo configured = config.getNodeInfo();
         String host = pinnedHost;
@@ -106,7 +105,9 @@ final class NodeIdentity {
             return configured;
         }
         NodeInfo pinned = config.createNodeInfo(host);
-        return isIpAddress(host) ? pinned : new NodeInfo(pinned.address(), configured.machineId(), configured.rack());
+        return isIpAddress(host)
+                ? pinned
+                : new NodeInfo(pinned.address(), config.findCurrentMachineId().orElse(self.machineId()), pinned.rack());
     }
 
     private static boolean isIpAddress(String host) {
