@@ -106,6 +106,7 @@ final class StatusPageTest {
                 .isEqualTo(0L);
         cluster.getNode(4).kill();
         browser.waitForText("#sessions", "stalled", "000001_0", "3 more");
+        browser.waitForText("#totals", "in 13 sessions");
         assertThat(readOutput("status", "--all", "--socket", cluster.getNode(0).getSocket())
                         .lines()
                         .filter(line -> line.contains("Task stalled")))
@@ -152,6 +153,10 @@ final class StatusPageTest {
         browser.waitForText("#node-details", lender);
         cluster.getNode(0).kill();
         browser.waitForText("#problems", "No tracker");
+        browser.waitForText(
+                "#problems",
+                text -> assertThat(browser.getDriver().getTitle())
+                        .isEqualTo("(" + browser.countElements("#problems p") + ") Spongepool"));
         assertThat(browser.runScript("""
                 document.getElementById("search").dispatchEvent(new Event("input"));
                 return document.getElementById("problems").innerText;""")).asString().contains("No tracker");

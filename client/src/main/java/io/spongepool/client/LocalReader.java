@@ -100,6 +100,7 @@ final class LocalReader {
             file.readPages(position, target, offset, length, crc);
         } catch (IOException e) {
             spillFile.checkUsable();
+            spillFile.session.startNode().reportReadFailure();
             throw new DataUnavailableException("Cannot read " + spillFile + " from the task's own segment file: "
                     + (e.getMessage() == null ? e : e.getMessage()));
         }

@@ -84,6 +84,7 @@ final class NodeSession {
     private boolean waitsForNode;
     private boolean closed;
     private boolean counted;
+    private boolean readFailureReported;
 
     /** Whether the node has confirmed the close, or {@link DeferredCloser} has it. */
     private boolean closeDelivered;
@@ -199,6 +200,22 @@ final class NodeSession {
                 fetchStoredBytes(MessageType.GET_STATISTICS, Long.MAX_VALUE);
             }
             return computeWrittenBytes();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Has the node list a failed read that only this client has seen. It does not wait, and only one report is sent. */
+    void reportReadFailure() {
+        lock.lock();
+        try {
+            if (!readFailureReported && !closed && connection.isUsable()) {
+                readFailureReported = true;
+                Request request = new Request(MessageType.READ);
+                request.fileId = ProtocolLimits.READ_FAILURE_FILE_ID;
+                connection.submitRequest(request);
+                connection.sendNow();
+            }
         } finally {
             lock.unlock();
         }

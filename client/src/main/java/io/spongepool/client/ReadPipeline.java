@@ -101,6 +101,7 @@ final class ReadPipeline extends BufferHolder {
                 StackProbe.requireCallStack();
                 evictBuffers();
                 if (repeated) {
+                    session.reportReadFailure();
                     throw new DataUnavailableException("Checksum mismatch in " + file + " at position "
                             + (file.startPosition + BlockFormat.toPosition(blockOffset)));
                 }

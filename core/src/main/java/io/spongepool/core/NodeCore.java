@@ -26,6 +26,7 @@ import io.spongepool.core.pool.RepairReserve;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.Network;
 import io.spongepool.core.status.Build;
+import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.SessionStatus;
@@ -108,8 +109,13 @@ public final class NodeCore {
     }
 
     /** See {@link Membership#setFormerSeeds}. */
-    public void setFormerSeeds(List<String> addresses) {
-        membership.setFormerSeeds(addresses);
+    public void setFormerSeeds(List<String> addresses, List<NodeInfo> previousMembers, boolean drained) {
+        membership.setFormerSeeds(addresses, previousMembers, drained);
+    }
+
+    /** See {@link Membership#getKnownMembers}. */
+    public List<NodeInfo> getKnownMembers() {
+        return membership.getKnownMembers();
     }
 
     /** See {@link Holder#canChangeIdentity}. */
@@ -132,8 +138,13 @@ public final class NodeCore {
         owner.onTick();
         holder.onTick();
         tracker.onTick();
+        updateRetirement();
         membership.onTick();
         return owner.hasSessions() || holder.hasLeases();
+    }
+
+    private void updateRetirement() {
+        membership.setRetired(!owner.hasSessions() && holder.getReclaimer().getState() == HolderState.DRAINED);
     }
 
     private void compactLog() {
@@ -266,6 +277,8 @@ public final class NodeCore {
 
         @Override
         public NodeStatus getStatus() {
+            // The trackers must learn it before the caller does.
+            updateRetirement();
             NodeSummary summary = createSummary();
             context.metrics.set(Metric.DEGRADED_STRIPES, summary.degradedStripeCount());
             capacity.updateGauges();

@@ -6,6 +6,7 @@ import io.spongepool.core.disk.SegmentStore;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.owner.ledger.LeaseRenewer;
 import io.spongepool.core.port.Environment;
+import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.BuildInfo;
 import io.spongepool.node.admin.DisplayText;
@@ -176,9 +177,12 @@ final class Node {
 
         PoolLimitController poolLimit =
                 PoolLimitController.start(ComponentSettings.createPoolSettings(config), admin, localMemory, disk, core);
+        KnownMemberFile memberFile = new KnownMemberFile(memoryDirectory);
+        List<NodeInfo> previousMembers = memberFile.readMembers();
         core.execute(() -> {
-            seedFile.forgetFormerSeedsIfDrained(admin.getStatus().summary().state());
-            nodeCore.setFormerSeeds(seedFile.listFormerSeeds());
+            HolderState state = admin.getStatus().summary().state();
+            nodeCore.setFormerSeeds(seedFile.listFormerSeeds(), previousMembers, state == HolderState.DRAINED);
+            seedFile.forgetFormerSeedsIfDrained(state);
             network.setFormerSeeds(seedFile.listFormerSeeds());
         });
         Consumer<NodeInfo> identityChanger = self -> {
@@ -223,6 +227,7 @@ final class Node {
                         addressFile::restoreFile,
                         ownerFile::restoreFile,
                         seedFile::restoreFile,
+                        () -> memberFile.writeMembers(nodeCore.getKnownMembers()),
                         mounts::restoreFile,
                         markers::restoreFiles,
                         () -> localMemory.tryReserveMemory(reservedStagingBytes),

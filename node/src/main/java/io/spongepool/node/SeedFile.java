@@ -32,7 +32,7 @@ final class SeedFile {
         restoreFile();
     }
 
-    /** A drained node has left its cluster, so its new seeds may be those of another. */
+    /** A drained node may have left its cluster, which a later start could not tell. */
     synchronized void forgetFormerSeedsIfDrained(HolderState state) {
         if (state == HolderState.DRAINED) {
             entries.values().removeIf(value -> !value.equals(CONFIGURED));

@@ -23,5 +23,8 @@ public final class ProtocolLimits {
     /** The most segments of one connection. */
     public static final int MAX_SEGMENT_COUNT = 1024;
 
+    /** The id of no file. An empty read of it tells the node that the client has found the session's bytes unreadable. */
+    public static final long READ_FAILURE_FILE_ID = -1;
+
     private ProtocolLimits() {}
 }

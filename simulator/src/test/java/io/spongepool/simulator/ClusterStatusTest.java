@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spongepool.core.admin.ClusterAdministration;
 import io.spongepool.core.membership.ClusterView;
 import io.spongepool.core.message.SilentMember;
+import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import io.spongepool.simulator.model.SimulatedNode;
@@ -51,6 +52,38 @@ class ClusterStatusTest {
         cluster.queue.runFor(10 * SECOND);
         assertThat(fetchView().members()).hasSize(4);
         assertThat(listDownMembers()).isEmpty();
+    }
+
+    @Test
+    void nodeStoppedAsSoonAsStatusSaysDrainedIsNotDown() {
+        holder.execute(core -> core.getAdminService().drain());
+        cluster.queue.runFor(SECOND / 100);
+        assertThat(holder.getStatus().summary().state()).isEqualTo(HolderState.DRAINED);
+        cluster.queue.runFor(SECOND / 100);
+        cluster.killNode(holder);
+        cluster.queue.runFor(10 * SECOND);
+
+        assertThat(listDownMembers()).isEmpty();
+    }
+
+    @Test
+    void resumedTrackerDoesNotReviveDownMember() {
+        StatusFixture twoTrackers = new StatusFixture(1, 5, List.of("n0", "n1"), 0);
+        twoTrackers.nodes.get(1).process.setPaused(true);
+        twoTrackers.queue.runFor(2 * SECOND);
+        twoTrackers.killNode(twoTrackers.nodes.get(2));
+        twoTrackers.queue.runFor(15 * SECOND);
+        twoTrackers.nodes.get(1).process.setPaused(false);
+
+        for (int step = 0; step < 50; step++) {
+            ClusterView view =
+                    (ClusterView) twoTrackers.callCluster(twoTrackers.owner, ClusterAdministration::fetchView);
+            assertThat(view.members())
+                    .extracting(member -> member.node().address())
+                    .contains("n0", "n3", "n4")
+                    .doesNotContain("n2");
+            twoTrackers.queue.runFor(SECOND / 5);
+        }
     }
 
     @Test

@@ -54,7 +54,9 @@ class MembershipTest {
     @Test
     void forgetsFormerSeedThatNoMemberNeeds() {
         startNodeWithNewSeed();
-        cluster.nodes.forEach(cluster::killNode);
+        cluster.nodes.subList(1, 6).forEach(cluster::killNode);
+        cluster.queue.runFor(25 * SECOND);
+        cluster.killNode(cluster.nodes.get(0));
         cluster.queue.runFor(70 * SECOND);
         List<PeerMessage> messages = new ArrayList<>();
         cluster.network.interceptor = (receiver, message, delivery) -> {
@@ -67,17 +69,65 @@ class MembershipTest {
         assertThat(messages).isEmpty();
     }
 
+    @Test
+    void keepsFormerSeedThroughItsPause() {
+        SimulatedNode node = startNodeWithNewSeed();
+        cluster.nodes.get(0).process.setPaused(true);
+        cluster.queue.runFor(100 * SECOND);
+        cluster.nodes.get(0).process.setPaused(false);
+
+        assertWriteSucceeds(node);
+    }
+
+    @Test
+    void usesStoredMembersOfDeadFormerSeed() {
+        List<NodeInfo> stored = new ArrayList<>();
+        cluster.owner.execute(core -> stored.addAll(core.getKnownMembers()));
+        cluster.queue.runFor(SECOND);
+        cluster.killNode(cluster.nodes.get(0));
+        SimulatedNode node = startNodeWithNewSeed("new", "new", stored, false);
+        cluster.queue.runFor(300 * SECOND);
+
+        assertWriteSucceeds(node);
+    }
+
+    @Test
+    void drainedNodeUsesFormerSeedOnlyIfBothListAnotherMember() {
+        startNodeWithNewSeed("moved", "moved", List.of(), true);
+        startNodeWithNewSeed();
+        cluster.queue.runFor(5 * SECOND);
+        SimulatedNode node = startNodeWithNewSeed("drained", "new", List.of(), true);
+        cluster.queue.runFor(60 * SECOND);
+
+        assertWriteSucceeds(node);
+        assertThat(cluster.owner.getStatus().get(Metric.KNOWN_MEMBERS)).isEqualTo(8);
+    }
+
+    private void assertWriteSucceeds(SimulatedNode node) {
+        SimulatedClient client = new SimulatedClient(node, 2, cluster.failures::add);
+        appendChunks(client, 0);
+        cluster.queue.runFor(30 * SECOND);
+
+        assertThat(cluster.failures).isEmpty();
+        assertThat(client.hasPendingRequests()).isFalse();
+    }
+
     /** The node has no space, and is its own seed in place of n0. */
     private SimulatedNode startNodeWithNewSeed() {
+        return startNodeWithNewSeed("new", "new", List.of(), false);
+    }
+
+    private SimulatedNode startNodeWithNewSeed(
+            String address, String seed, List<NodeInfo> storedMembers, boolean drained) {
         SimulatedNode node = new SimulatedNode(
                 cluster.queue,
                 cluster.network,
-                new NodeInfo("new", "new", "r0"),
+                new NodeInfo(address, address, "r0"),
                 new NodeParameters(
-                        List.of("new"), CHUNK_BYTES, 2, 8, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, RATE),
+                        List.of(seed), CHUNK_BYTES, 2, 8, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, RATE),
                 new SimulatedNode.Hardware(0, 0, RATE));
         node.start();
-        node.execute(core -> core.setFormerSeeds(List.of("n0")));
+        node.execute(core -> core.setFormerSeeds(List.of("n0"), storedMembers, drained));
         return node;
     }
 

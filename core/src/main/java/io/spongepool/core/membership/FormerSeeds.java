@@ -3,11 +3,15 @@ package io.spongepool.core.membership;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.Member;
+import io.spongepool.core.message.NodeInfo;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The trackers that were removed from {@code cluster.seeds}. During the rolling restart that applies the change, only they
@@ -25,6 +29,13 @@ public final class FormerSeeds {
     private final NodeContext context;
     private final BiConsumer<List<String>, Consumer<Map<String, Member>>> memberFetcher;
     private List<String> addresses = List.of();
+
+    /** Those that the former seeds listed last, or else that the previous process knew. */
+    private List<NodeInfo> members = List.of();
+
+    /** False while the configured seeds may be those of another cluster. */
+    private boolean sameCluster;
+
     private long lastCheckNanos;
     private int redundantCheckCount;
 
@@ -35,14 +46,22 @@ public final class FormerSeeds {
     }
 
     List<String> getAddresses() {
-        return addresses;
+        return sameCluster ? addresses : List.of();
     }
 
-    void setAddresses(List<String> addresses) {
+    /** Returns the members that may report only to a former seed. */
+    List<NodeInfo> getMembers() {
+        return getAddresses().isEmpty() ? List.of() : members;
+    }
+
+    void setAddresses(List<String> addresses, List<NodeInfo> previousMembers, boolean sameCluster) {
         this.addresses = List.copyOf(addresses);
+        this.members = List.copyOf(previousMembers);
+        this.sameCluster = sameCluster;
+        lastCheckNanos = sameCluster ? context.getRunningNanos() : Durations.NEVER;
     }
 
-    /** Forgets the former seeds once they list no member that the configured ones lack. */
+    /** Forgets the former seeds once they have no member that the configured ones lack. */
     void onTick() {
         if (addresses.isEmpty() || context.getRunningNanos() - lastCheckNanos < CHECK_INTERVAL_NANOS) {
             return;
@@ -50,13 +69,30 @@ public final class FormerSeeds {
         lastCheckNanos = context.getRunningNanos();
         memberFetcher.accept(
                 addresses,
-                formerMembers -> memberFetcher.accept(context.settings.getSeeds(), members -> {
-                    // Without any answer, this node may be cut off.
-                    boolean redundant = !members.isEmpty() && members.keySet().containsAll(formerMembers.keySet());
-                    redundantCheckCount = redundant ? redundantCheckCount + 1 : 0;
-                    if (redundantCheckCount == MIN_REDUNDANT_CHECK_COUNT || lastCheckNanos >= RETENTION.toNanos()) {
-                        addresses = List.of();
-                    }
-                }));
+                formerMembers -> memberFetcher.accept(
+                        context.settings.getSeeds(), current -> compareMembers(formerMembers, current.keySet())));
+    }
+
+    private void compareMembers(Map<String, Member> formerMembers, Set<String> currentAddresses) {
+        boolean answered = !formerMembers.isEmpty();
+        if (answered) {
+            members = formerMembers.values().stream().map(Member::node).toList();
+        }
+        Set<String> otherAddresses = members.stream()
+                .map(NodeInfo::address)
+                .filter(address -> !address.equals(context.self.address()))
+                .collect(Collectors.toSet());
+        sameCluster |= !Collections.disjoint(otherAddresses, currentAddresses);
+        if (!answered) {
+            // A retired seed never reports to the configured ones.
+            addresses.forEach(otherAddresses::remove);
+        }
+        // Without any answer, this node may be cut off. Without any former member, they are unknown.
+        boolean redundant =
+                !currentAddresses.isEmpty() && !members.isEmpty() && currentAddresses.containsAll(otherAddresses);
+        redundantCheckCount = redundant ? redundantCheckCount + 1 : 0;
+        if (redundantCheckCount == MIN_REDUNDANT_CHECK_COUNT || lastCheckNanos >= RETENTION.toNanos()) {
+            addresses = List.of();
+        }
     }
 }

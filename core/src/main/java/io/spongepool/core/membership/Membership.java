@@ -5,7 +5,9 @@ import io.spongepool.core.api.Failure;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
+import io.spongepool.core.message.Load;
 import io.spongepool.core.message.Member;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.port.Network;
@@ -40,9 +42,11 @@ public final class Membership {
     private final FormerSeeds formerSeeds;
     private final Map<String, Member> view = new LinkedHashMap<>();
     private Consumer<List<Member>> sampleListener = unused -> {};
+    private volatile List<NodeInfo> knownMembers = List.of();
     private int seedIndex;
     private int memberCount = 1;
     private boolean sampling;
+    private boolean retired;
     private long lastReportNanos = Durations.NEVER;
     private long lastSampleNanos = Durations.NEVER;
     private long lastAnswerNanos;
@@ -74,12 +78,24 @@ public final class Membership {
                 ? START_UP_SAMPLE_INTERVAL_NANOS
                 : context.settings.getReportInterval().toNanos();
         if (context.getNanos() - lastReportNanos >= reportIntervalNanos) {
-            lastReportNanos = context.getNanos();
-            PeerMessage report = new PeerMessage.Report(summarySupplier.get());
-            listTrackers().forEach(seed -> context.environment.network().send(seed, report));
+            sendReport();
         }
         formerSeeds.onTick();
         sampleIfOlderThan(startingUp ? START_UP_SAMPLE_INTERVAL_NANOS : IDLE_SAMPLE_INTERVAL_NANOS);
+    }
+
+    /** Reports a change at once: a drained node without sessions may be stopped at any time, and is then not down. */
+    public void setRetired(boolean retired) {
+        if (retired != this.retired) {
+            this.retired = retired;
+            sendReport();
+        }
+    }
+
+    private void sendReport() {
+        lastReportNanos = context.getNanos();
+        PeerMessage report = new PeerMessage.Report(summarySupplier.get());
+        listTrackers().forEach(seed -> context.environment.network().send(seed, report));
     }
 
     /** Fetches a new sample unless the last one is recent. Owners call it while they place chunks. */
@@ -89,7 +105,7 @@ public final class Membership {
 
     /** Lists the other members that any tracker or the cached view knows. One tracker alone may have just restarted. */
     public void listAllMembers(Consumer<Collection<Member>> callback) {
-        Map<String, Member> members = new LinkedHashMap<>(view);
+        Map<String, Member> members = listCachedMembers();
         fetchMembers(listTrackers(), listed -> {
             listed.remove(context.self.address());
             members.putAll(listed);
@@ -97,9 +113,24 @@ public final class Membership {
         });
     }
 
-    /** Also uses the trackers at {@code addresses}, from an earlier configuration, while some member depends on them. */
-    public void setFormerSeeds(List<String> addresses) {
-        formerSeeds.setAddresses(addresses);
+    /**
+     * Also uses the trackers at {@code addresses}, from an earlier configuration, and their {@code previousMembers}, while some
+     * member depends on them. A {@code drained} node may have left that cluster, so it first needs a member of both.
+     */
+    public void setFormerSeeds(List<String> addresses, List<NodeInfo> previousMembers, boolean drained) {
+        formerSeeds.setAddresses(addresses, previousMembers, !drained);
+    }
+
+    /** Returns some other members as of a recent sample. Thread-safe. */
+    public List<NodeInfo> getKnownMembers() {
+        return knownMembers;
+    }
+
+    private Map<String, Member> listCachedMembers() {
+        Map<String, Member> members = new LinkedHashMap<>(view);
+        formerSeeds.getMembers().forEach(node -> members.putIfAbsent(node.address(), new Member(node, Load.NONE)));
+        members.remove(context.self.address());
+        return members;
     }
 
     private List<String> listTrackers() {
@@ -216,6 +247,7 @@ public final class Membership {
         while (view.size() > MAX_VIEW_SIZE) {
             view.remove(view.keySet().iterator().next());
         }
+        knownMembers = listCachedMembers().values().stream().map(Member::node).toList();
         sampleListener.accept(members);
     }
 

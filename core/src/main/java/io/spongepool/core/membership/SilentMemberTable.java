@@ -9,7 +9,10 @@ import io.spongepool.core.message.Roster;
 import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
+import io.spongepool.core.status.Problem;
+import io.spongepool.core.status.RelayedProblem;
 import io.spongepool.core.status.SessionStatus;
+import io.spongepool.core.status.Text;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +48,8 @@ public final class SilentMemberTable {
         for (SilentMember member : stored.members()) {
             long lastReportNanos = context.getRunningNanos() - member.silenceMillis() * Durations.MILLISECOND;
             entries.putIfAbsent(
-                    member.node().address(), new Entry(member.node(), lastReportNanos, member.idle(), List.of()));
+                    member.node().address(),
+                    new Entry(member.node(), lastReportNanos, member.idle(), member.largestSessions()));
         }
         reportingMembers.get().forEach(node -> entries.remove(node.address()));
     }
@@ -55,6 +59,7 @@ public final class SilentMemberTable {
         boolean removed = entries.remove(address) != null;
         if (removed) {
             context.environment.eventLog().info("Dismissed member " + address);
+            context.problems.removeEvents(getSubjectPrefix(address)::equals);
         }
         if (removed && storage != null) {
             storeRoster(storage, onStored);
@@ -66,10 +71,13 @@ public final class SilentMemberTable {
     void onJoin(String address) {
         entries.remove(address);
         changed = true;
+        context.problems.removeEvents(subject -> subject.startsWith(getSubjectPrefix(address)));
     }
 
-    void onExpiry(NodeSummary summary, long lastReportNanos) {
+    /** {@code lossNanos} has the losses that the member has reported, with their times. */
+    void onExpiry(NodeSummary summary, long lastReportNanos, Map<Problem, Long> lossNanos) {
         changed = true;
+        relayProblems(summary, lossNanos);
         boolean idle = summary.sessionCount() == 0;
         // Draining and then stopping a node is how operators retire it.
         if (idle && summary.state() == HolderState.DRAINED) {
@@ -85,6 +93,24 @@ public final class SilentMemberTable {
         if (entries.size() > PeerMessage.MAX_MEMBER_COUNT) {
             entries.remove(entries.keySet().iterator().next());
         }
+    }
+
+    /** A roster has no problems, and only the largest sessions. */
+    private void relayProblems(NodeSummary summary, Map<Problem, Long> lossNanos) {
+        String address = summary.node().address();
+        lossNanos.forEach((loss, nanos) -> context.problems.recordEvent(
+                getSubjectPrefix(address) + loss.message(), new RelayedProblem(address, loss).encodeProblem(), nanos));
+        int omittedCount = summary.sessionCount()
+                - summary.inferDetails().largestSessions().size();
+        if (omittedCount > 0) {
+            Problem note = Problem.createCritical(
+                    Problem.TASK_STALLED, Text.formatCount(omittedCount, "more task") + " had a session on this node");
+            context.problems.recordEvent(getSubjectPrefix(address), new RelayedProblem(address, note).encodeProblem());
+        }
+    }
+
+    private static String getSubjectPrefix(String address) {
+        return "silent " + address + " ";
     }
 
     void onTick() {

@@ -10,6 +10,10 @@ import io.spongepool.core.message.Member;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Roster;
+import io.spongepool.core.message.SilentMember;
+import io.spongepool.core.status.Problem;
+import io.spongepool.core.status.RelayedProblem;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,10 +22,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The state of a seed node: the latest report of each member, served as random samples, and the silent members. */
 public final class Tracker {
-    private record Entry(NodeSummary summary, long receivedNanos) {}
+    /** After a pause, the reports that arrive within this time may have been sent long before. */
+    private static final long BACKLOG_NANOS = Durations.SECOND;
+
+    /** Exceeds the interval of an idle node's ticks. */
+    private static final long MIN_PAUSE_NANOS = 1500 * Durations.MILLISECOND;
+
+    /** {@code lossNanos} has the losses in {@code summary}, and when each was first reported. */
+    private record Entry(NodeSummary summary, long receivedNanos, Map<Problem, Long> lossNanos) {}
 
     private final NodeContext context;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
@@ -29,9 +41,12 @@ public final class Tracker {
     private final Map<String, List<String>> addressesByRack = new HashMap<>();
     private final SilentMemberTable silentMembers;
     private long lastExpiryNanos;
+    private long pausedNanos;
+    private long backlogEndNanos = Durations.NEVER;
 
     public Tracker(NodeContext context) {
         this.context = context;
+        this.pausedNanos = context.getNanos();
         this.silentMembers = new SilentMemberTable(
                 context,
                 () -> entries.values().stream()
@@ -53,7 +68,15 @@ public final class Tracker {
         if (entries.size() >= PeerMessage.MAX_MEMBER_COUNT && !entries.containsKey(address)) {
             return;
         }
-        if (entries.put(address, new Entry(summary, context.getRunningNanos())) == null) {
+        Entry previous = entries.get(address);
+        Map<Problem, Long> previousLosses = previous == null ? Map.of() : previous.lossNanos();
+        Map<Problem, Long> lossNanos = new LinkedHashMap<>();
+        summary.inferDetails().problems().stream()
+                .filter(problem -> problem.isLoss()
+                        && RelayedProblem.decodeProblem(problem).isEmpty())
+                .forEach(loss -> lossNanos.put(loss, previousLosses.getOrDefault(loss, context.getNanos())));
+        entries.put(address, new Entry(summary, context.getRunningNanos(), lossNanos));
+        if (previous == null) {
             addToIndexes(summary.node());
             silentMembers.onJoin(address);
         }
@@ -72,16 +95,29 @@ public final class Tracker {
         return new PeerMessage.SampleReply(request.requestId(), load, entries.size(), members);
     }
 
+    /** A member that has not reported since a pause of this tracker is also in the roster, as expected to report. */
     public PeerMessage.SummaryReply createSummaries(PeerMessage.SummaryRequest request, Load load) {
+        Roster roster = silentMembers.createRoster();
+        Stream<SilentMember> unconfirmedMembers = entries.values().stream()
+                .filter(entry -> hasJustResumed() || entry.receivedNanos() < backlogEndNanos)
+                .map(entry -> new SilentMember(entry.summary().node(), 0, false));
         return new PeerMessage.SummaryReply(
                 request.requestId(),
                 load,
                 entries.values().stream().map(Entry::summary).toList(),
-                silentMembers.createRoster());
+                new Roster(
+                        roster.historyMillis(),
+                        Stream.concat(roster.members().stream(), unconfirmedMembers)
+                                .limit(PeerMessage.MAX_MEMBER_COUNT)
+                                .toList()));
     }
 
     public void onTick() {
         long now = context.getRunningNanos();
+        if (hasJustResumed()) {
+            backlogEndNanos = now + BACKLOG_NANOS;
+        }
+        pausedNanos = context.getNanos() - now;
         if (now - lastExpiryNanos < Durations.SECOND) {
             return;
         }
@@ -92,7 +128,7 @@ public final class Tracker {
                 .toList();
         for (Entry entry : expired) {
             entries.remove(entry.summary().node().address());
-            silentMembers.onExpiry(entry.summary(), entry.receivedNanos());
+            silentMembers.onExpiry(entry.summary(), entry.receivedNanos(), entry.lossNanos());
         }
         silentMembers.onTick();
         if (!expired.isEmpty()) {
@@ -100,6 +136,10 @@ public final class Tracker {
             addressesByRack.clear();
             entries.values().forEach(entry -> addToIndexes(entry.summary().node()));
         }
+    }
+
+    private boolean hasJustResumed() {
+        return context.getNanos() - context.getRunningNanos() - pausedNanos > MIN_PAUSE_NANOS;
     }
 
     private void addToIndexes(NodeInfo node) {

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param silenceMillis the time since its last report; 0 if the tracker has just restarted and still expects one
  * @param idle whether its last report is known to have shown no session
- * @param largestSessions those of its last report; empty if the tracker has restarted since
+ * @param largestSessions those of its last report; empty if it fell silent while the tracker was down
  */
 public record SilentMember(NodeInfo node, long silenceMillis, boolean idle, List<SessionStatus> largestSessions) {
     public SilentMember(NodeInfo node, long silenceMillis, boolean idle) {

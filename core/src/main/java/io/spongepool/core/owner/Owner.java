@@ -108,13 +108,15 @@ public final class Owner {
         cleanCopies = new CleanCopyTable(context, holders, workingSet, identity, deletes);
         leases = new LeaseRenewer(context, holders, identity, ledger, deletes);
         prober = new PayloadProber(context, holders, identity);
+        sessions = new SessionTable(context, this::releaseFile);
         redundancy = new RedundancyMonitor(
                 context,
                 new ReserveRequester(context, capacity, repairReserve, holders, identity),
                 holders,
                 identity,
                 ledger,
-                prober);
+                prober,
+                sessions);
         DestinationSelector selector = new DestinationSelector(context, capacity, workingSet);
         mover = new Mover(context, capacity, holders, identity, ledger, cleanCopies, deletes, selector, progress);
         sweep = new CapacitySweep(context, membership, requests, holders, workingSet, selector, this::onClusterFull);
@@ -125,7 +127,6 @@ public final class Owner {
                 mover,
                 new PlacementState(context, capacity, ledger, cleanCopies, selector, mover::countWaitingPlacements),
                 progress);
-        sessions = new SessionTable(context, this::releaseFile);
         TotalQuota quota = new TotalQuota(context, sessions);
         grants = new GrantTable(context, capacity, sessions, quota);
         appends = new AppendQueue(context, ledger, flusher, quota, progress);

@@ -38,6 +38,7 @@ final class OwnerRecovery {
     void replay(LogRecord record) {
         if (record instanceof LogRecord.Started started) {
             identity.restore(started);
+            sessions.markLogRestored();
         } else if (record instanceof LogRecord.SessionOpened opened) {
             sessionsByNumber
                     .computeIfAbsent(opened.sessionNumber(), number -> sessions.add(number, opened.descriptor()))
@@ -116,7 +117,8 @@ final class OwnerRecovery {
         ledger.reserveCopy(chunk, chunk.getLocation());
         ledger.registerChunk(chunk);
         // The chunk keeps its location, because its disk may return before it is repaired.
-        if (chunk.getLocation() instanceof Location.LocalDisk slot
+        if (chunk.getStripe() != null
+                && chunk.getLocation() instanceof Location.LocalDisk slot
                 && context.environment.disk().isInFailedDirectory(slot.address())) {
             ledger.markDamaged(chunk, slot);
         }

@@ -19,6 +19,7 @@ import io.spongepool.core.owner.staging.AppendQueue;
 import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.core.status.Text;
+import io.spongepool.protocol.ProtocolLimits;
 import io.spongepool.protocol.SessionId;
 import java.util.List;
 import java.util.function.Consumer;
@@ -67,6 +68,14 @@ final class SpillFrontend implements SpillService {
             SessionId id, SessionDescriptor.Token token, int userId, Callback<SessionStatus> callback) {
         Session session = findSession(id, callback);
         if (session == null) {
+            if (sessions.wasLostWithLog(id)) {
+                // One event for all such requests, which any user can send.
+                context.problems.recordEvent(
+                        "metadata log",
+                        Problem.createWarning(
+                                Problem.READ_FAILED,
+                                "A running task has lost its data, because this node has started without its metadata log"));
+            }
             return;
         }
         if (session.getDescriptor().token().matches(token)
@@ -138,7 +147,10 @@ final class SpillFrontend implements SpillService {
         }
         OwnedFile file = session.getFiles().get(fileId);
         Failure rangeFailure = checkRange(offset, length);
-        if (file == null) {
+        if (fileId == ProtocolLimits.READ_FAILURE_FILE_ID) {
+            recordReadFailure(session, "the task has found it missing or corrupt on this machine");
+            callback.onSuccess(List.of());
+        } else if (file == null) {
             callback.onFailure(createUnknownFileFailure(fileId));
         } else if (rangeFailure != null) {
             callback.onFailure(rangeFailure);
@@ -169,16 +181,20 @@ final class SpillFrontend implements SpillService {
     private <T> Callback<T> recordReadFailure(Session session, Callback<T> callback) {
         return Callback.of(callback::onSuccess, failure -> {
             if (failure.kind() == Failure.Kind.UNAVAILABLE) {
-                SessionDescriptor descriptor = session.getDescriptor();
-                context.problems.recordEvent(
-                        descriptor.id().toString(),
-                        Problem.createWarning(
-                                "Read failed",
-                                "Task " + Text.truncateTaskName(descriptor.taskName()) + " could not read its data: "
-                                        + failure.message()));
+                recordReadFailure(session, failure.message());
             }
             callback.onFailure(failure);
         });
+    }
+
+    private void recordReadFailure(Session session, String reason) {
+        SessionDescriptor descriptor = session.getDescriptor();
+        context.problems.recordEvent(
+                descriptor.id().toString(),
+                Problem.createWarning(
+                        Problem.READ_FAILED,
+                        "Task " + Text.truncateTaskName(descriptor.taskName()) + " could not read its data: "
+                                + reason));
     }
 
     private @Nullable Failure checkAppend(Session session, long fileId, long offset, int length) {

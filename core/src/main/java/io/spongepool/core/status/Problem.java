@@ -8,6 +8,10 @@ package io.spongepool.core.status;
  * @param message one sentence with the values and the remedy, without the node's own name
  */
 public record Problem(boolean critical, String title, String message) {
+    public static final String READ_FAILED = "Read failed";
+    public static final String DATA_LOST = "Data lost";
+    public static final String TASK_STALLED = "Task stalled";
+
     private static final int MAX_MESSAGE_LENGTH = 600;
 
     public Problem {
@@ -20,5 +24,10 @@ public record Problem(boolean critical, String title, String message) {
 
     public static Problem createCritical(String title, String message) {
         return new Problem(true, title, message);
+    }
+
+    /** Returns whether it tells of a past loss, and so stays true when its node stops. */
+    public boolean isLoss() {
+        return title.equals(READ_FAILED) || title.equals(DATA_LOST);
     }
 }

@@ -1,21 +1,45 @@
 package io.spongepool.node.admin;
 
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.Roster;
 import io.spongepool.core.message.SilentMember;
+import io.spongepool.core.status.SessionStatus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a tracker's members across its restarts, as the file {@code members}. */
 public final class RosterFile {
     private static final int FORMAT_VERSION = 1;
 
     /** Times are Unix times. {@code lastReportMillis} is 0 for a member that was not down. */
-    private record StoredMember(String address, String machineId, String rack, long lastReportMillis, boolean idle) {}
+    private record StoredMember(
+            String address,
+            String machineId,
+            String rack,
+            long lastReportMillis,
+            boolean idle,
+            @Nullable List<SessionStatus> sessions) {
+        /** Earlier releases store no sessions. */
+        List<SessionStatus> listValidSessions() {
+            return Stream.ofNullable(sessions)
+                    .flatMap(List::stream)
+                    .filter(session -> session != null
+                            && Stream.of(
+                                            session.id(),
+                                            session.taskName(),
+                                            session.writtenBytes(),
+                                            session.storedBytes())
+                                    .allMatch(Objects::nonNull))
+                    .limit(NodeSummary.Details.MAX_SESSION_COUNT)
+                    .toList();
+        }
+    }
 
     private record StoredRoster(int formatVersion, long writeMillis, long historyMillis, List<StoredMember> members)
             implements ReplicatedFile.Document {
@@ -50,7 +74,8 @@ public final class RosterFile {
                         member.node().machineId(),
                         member.node().rack(),
                         member.isDown() ? nowMillis - member.silenceMillis() : 0,
-                        member.idle()))
+                        member.idle(),
+                        member.largestSessions()))
                 .toList();
         return file.writeDocument(new StoredRoster(FORMAT_VERSION, nowMillis, roster.historyMillis(), members));
     }
@@ -63,7 +88,8 @@ public final class RosterFile {
                         .map(member -> new SilentMember(
                                 new NodeInfo(member.address(), member.machineId(), member.rack()),
                                 member.lastReportMillis() == 0 ? 0 : Math.max(1, nowMillis - member.lastReportMillis()),
-                                member.idle()))
+                                member.idle(),
+                                member.listValidSessions()))
                         .toList());
     }
 }

@@ -7,18 +7,22 @@ import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
+import io.spongepool.core.status.RelayedProblem;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.TierBytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +45,19 @@ public record StatusReport(
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_SESSION_COUNT = 100;
 
+    /** The downtime that promise P6 allows. */
+    private static final Duration RESTART_TIME = Duration.ofSeconds(30);
+
     /** Accepts the documents of nodes that do not report problems. */
     public StatusReport {
         problems = Objects.requireNonNullElse(problems, List.of());
     }
 
-    public record ProblemRow(String node, boolean critical, String title, String message) {}
+    public record ProblemRow(String node, boolean critical, String title, String message) {
+        static ProblemRow from(String node, Problem problem) {
+            return new ProblemRow(node, problem.critical(), problem.title(), problem.message());
+        }
+    }
 
     /** A node that has stopped reporting and has not been dismissed. The sessions of its last report are stalled. */
     public record DownNodeRow(
@@ -249,33 +260,45 @@ public record StatusReport(
         List<ProblemRow> rows = new ArrayList<>();
         for (SilentMember member : downMembers) {
             String address = member.node().address();
+            Duration silence = Duration.ofMillis(member.silenceMillis());
+            boolean tasksUnknown = !member.idle() && member.largestSessions().isEmpty();
             rows.add(new ProblemRow(
                     address,
                     true,
                     "Node down",
-                    "No report for " + formatAge(Duration.ofMillis(member.silenceMillis()))
+                    "No report for " + formatAge(silence) + (tasksUnknown ? ", and its tasks are unknown" : "")
                             + "; start it, or run 'spongepool dismiss " + address + "'"));
             for (SessionStatus session : member.largestSessions()) {
-                rows.add(
-                        new ProblemRow(
-                                address,
-                                true,
-                                "Task stalled",
-                                "Task " + session.taskName()
-                                        + " was running when its node went down, and may fail unless the node returns within 30 s"));
+                rows.add(new ProblemRow(address, true, Problem.TASK_STALLED, describeStall(session, silence)));
             }
         }
+        Set<String> reportingAddresses =
+                members.stream().map(member -> member.node().address()).collect(Collectors.toSet());
+        // Each tracker relays the same problems, also of a member that reports to another one.
+        Set<ProblemRow> relayedRows = new LinkedHashSet<>();
         for (NodeSummary member : members) {
             for (Problem problem : member.inferDetails().problems()) {
-                rows.add(new ProblemRow(
-                        member.node().address(), problem.critical(), problem.title(), problem.message()));
+                RelayedProblem.decodeProblem(problem)
+                        .ifPresentOrElse(
+                                relayed -> relayedRows.add(ProblemRow.from(relayed.address(), relayed.problem())),
+                                () -> rows.add(ProblemRow.from(member.node().address(), problem)));
             }
         }
+        relayedRows.stream()
+                .filter(row -> !reportingAddresses.contains(row.node()))
+                .forEach(rows::add);
         rows.sort(Comparator.comparing((ProblemRow row) -> !row.critical())
                 .thenComparing(ProblemRow::title)
                 .thenComparingInt(row -> row.node().length())
                 .thenComparing(ProblemRow::node));
         return rows;
+    }
+
+    private static String describeStall(SessionStatus session, Duration silence) {
+        return "Task " + session.taskName() + " was running when its node went down"
+                + (silence.compareTo(RESTART_TIME) < 0
+                        ? ", and may fail unless the node is back within " + formatAge(RESTART_TIME) + " of that"
+                        : " " + formatAge(silence) + " ago, so the engine may have to rerun it");
     }
 
     private static String formatAge(Duration age) {

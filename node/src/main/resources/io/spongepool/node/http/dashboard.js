@@ -20,9 +20,12 @@ let latestReport = null;
 
 function renderTotals(cluster) {
   const versionCount = new Set(cluster.nodes.map(formatVersion)).size;
+  const stalledSessions = cluster.downNodes.flatMap((node) => node.largestSessions);
+  const stalledBytes = stalledSessions.reduce((sum, session) => sum + sumTiers(session.storedBytes), 0);
   const totals = [
     ["Nodes", `${cluster.nodeCount} up`, `${cluster.downNodes.length} down; ${formatCount(versionCount, "version")}`],
-    ["Spilled", formatSize(sumTiers(cluster.storedBytes)), `in ${formatCount(cluster.sessionCount, "session")}`],
+    ["Spilled", formatSize(sumTiers(cluster.storedBytes) + stalledBytes),
+      `in ${formatCount(cluster.sessionCount + stalledSessions.length, "session")}`],
     ["Lent memory", formatSize(cluster.lentBytes), `limit ${formatSize(cluster.lendLimitBytes)}`],
     ["Free disk", formatSize(cluster.diskFreeBytes), ""],
     ["Degraded stripes", String(cluster.degradedStripeCount), ""],
@@ -68,6 +71,7 @@ async function fetchReport() {
 function showReport(report) {
   main.hidden = false;
   latestReport = report;
+  document.title = report.problems.length > 0 ? `(${report.problems.length}) Spongepool` : "Spongepool";
   document.getElementById("problems").classList.toggle("current", report.cluster === null);
   if (report.cluster === null) {
     renderProblems(report);
@@ -77,7 +81,6 @@ function showReport(report) {
   const isFirst = shownReport === null;
   shownReport = report;
   shownTime = new Date();
-  document.title = report.problems.length > 0 ? `(${report.problems.length}) Spongepool` : "Spongepool";
   updateContent("source", `from ${report.node.address} at ${shownTime.toLocaleTimeString()}`);
   recordSample(report);
   renderReport();

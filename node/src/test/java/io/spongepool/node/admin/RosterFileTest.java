@@ -6,6 +6,9 @@ import static org.awaitility.Awaitility.await;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.Roster;
 import io.spongepool.core.message.SilentMember;
+import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.SessionId;
+import io.spongepool.protocol.TierBytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +56,23 @@ final class RosterFileTest {
         }
 
         assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
+    void readsStoredSessionsAndIgnoresIncompleteOnes() throws IOException {
+        Files.writeString(directory.resolve("members"), """
+                {"formatVersion":1,"members":[{"address":"a","machineId":"m","rack":"r","sessions":[{},
+                {"id":{"high":1,"low":2},"taskName":"t","userId":3,"processId":4,"fileCount":5,"writtenBytes":{},
+                "storedBytes":{"localMemory":6,"remoteMemory":7,"localDisk":8,"remoteDisk":9}}]}]}
+                """);
+
+        assertThat(new RosterFile(List.of(directory), unused -> true)
+                        .readRoster()
+                        .members()
+                        .get(0)
+                        .largestSessions())
+                .containsExactly(new SessionStatus(
+                        new SessionId(1, 2), "t", 3, 4, 5, TierBytes.ZERO, new TierBytes(6, 7, 8, 9)));
     }
 
     @Test

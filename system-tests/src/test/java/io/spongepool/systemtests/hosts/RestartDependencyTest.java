@@ -63,6 +63,23 @@ class RestartDependencyTest {
         }
     }
 
+    @Test
+    void machineIdFollowsRenameWithoutRestartExceptToLoopbackName() throws Exception {
+        try (LocalCluster cluster = createNamedHosts().start();
+                SpillSession session = Tasks.openSession(cluster.getNode(OWNER_INDEX))) {
+            SpillFile file = writeRemoteFile(cluster, session);
+            cluster.getNode(2).kill();
+            Files.writeString(getHostNameFile(2), "localhost.localdomain");
+            cluster.getNode(2).start();
+            String processId = String.valueOf(cluster.getNode(1).getProcessId());
+            Commands.runCommand("nsenter", "--uts", "--target", processId, "hostname", "renamed1");
+
+            Tasks.waitForStatus(cluster.getNode(2), "renamed1", true);
+            assertThat(cluster.getNode(2).getStatusJson()).doesNotContain("localdomain");
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
     /** The owner dials the stored IP addresses, or without them the holders dial it. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

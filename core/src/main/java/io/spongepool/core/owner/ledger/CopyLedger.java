@@ -31,6 +31,8 @@ public final class CopyLedger {
     /** Stripe members whose copy is missing or corrupt. */
     private final Set<Chunk> damagedChunks = new LinkedHashSet<>();
 
+    /** Chunks without parity whose copy is gone or could not be read. */
+    private final Set<Chunk> unprotectedFailures = new LinkedHashSet<>();
     /** Chunks without parity that release 0.1.0 left on tmpfs. They are placed again, a stripe at a time. */
     private final Set<Chunk> unstagedChunks = new LinkedHashSet<>();
 
@@ -65,6 +67,18 @@ public final class CopyLedger {
 
     public Set<Chunk> getDamagedChunks() {
         return damagedChunks;
+    }
+
+    /** Returns the chunks for which {@link #isLost} may hold. */
+    Set<Chunk> getUnprotectedFailures() {
+        return unprotectedFailures;
+    }
+
+    /** Returns whether {@code chunk} has no parity and no readable copy. A disk that returns ends that. */
+    boolean isLost(Chunk chunk) {
+        return unprotectedFailures.contains(chunk)
+                && (!(chunk.getLocation() instanceof Location.LocalDisk slot)
+                        || context.environment.disk().isInFailedDirectory(slot.address()));
     }
 
     public Set<Chunk> getMisplacedChunks() {
@@ -230,12 +244,16 @@ public final class CopyLedger {
 
     /** Marks a chunk for repair, unless it has moved away from {@code location} in the meantime. */
     public void markDamaged(Chunk chunk, Location location) {
-        if (chunk.getStripe() != null
-                && !chunk.getFile().isDeleted()
-                && !(location instanceof Location.Staged)
-                && chunk.getLocation().equals(location)) {
+        if (chunk.getFile().isDeleted()
+                || location instanceof Location.Staged
+                || !chunk.getLocation().equals(location)) {
+            return;
+        }
+        if (chunk.getStripe() != null) {
             chunk.setDamaged(true);
             damagedChunks.add(chunk);
+        } else if (location instanceof Location.Missing || location instanceof Location.LocalDisk) {
+            unprotectedFailures.add(chunk);
         }
     }
 
@@ -279,6 +297,7 @@ public final class CopyLedger {
         } else if (chunk.getLocation() instanceof Location.LocalDisk slot) {
             capacity.getLocalMemory().removeSlot(slot.address());
         }
+        unprotectedFailures.remove(chunk);
         misplacedChunks.remove(chunk);
         unstagedChunks.remove(chunk);
         colocatedChunks.remove(chunk);

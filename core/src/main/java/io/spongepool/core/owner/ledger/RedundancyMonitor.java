@@ -1,6 +1,5 @@
 package io.spongepool.core.owner.ledger;
 
-import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
@@ -12,15 +11,12 @@ import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.peer.PayloadProber;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
-import io.spongepool.core.owner.session.Session;
+import io.spongepool.core.owner.session.SessionTable;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.Text;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,7 +31,7 @@ public final class RedundancyMonitor {
     private final OwnerIdentity identity;
     private final CopyLedger ledger;
     private final PayloadProber prober;
-    private final Map<Session, Long> lostBytesBySession = new HashMap<>();
+    private final LossRecorder losses;
     private StripeScan lastScan = new StripeScan(List.of());
     private @Nullable StripeScan runningScan;
     private int degradedStripeCount;
@@ -47,13 +43,15 @@ public final class RedundancyMonitor {
             HolderTable holders,
             OwnerIdentity identity,
             CopyLedger ledger,
-            PayloadProber prober) {
+            PayloadProber prober,
+            SessionTable sessions) {
         this.context = context;
         this.reserveRequester = reserveRequester;
         this.holders = holders;
         this.identity = identity;
         this.ledger = ledger;
         this.prober = prober;
+        this.losses = new LossRecorder(context, sessions);
         context.problems.addSource(this::listProblems);
     }
 
@@ -74,9 +72,12 @@ public final class RedundancyMonitor {
         boolean degraded = !unreachableNodes.isEmpty()
                 || !ledger.getDamagedChunks().isEmpty()
                 || !ledger.getColocatedChunks().isEmpty();
-        StripeScan scan = runningScan != null && degraded ? runningScan : startScan(isUnreachable);
+        StripeScan scan = runningScan != null
+                        && (degraded || !ledger.getUnprotectedFailures().isEmpty())
+                ? runningScan
+                : startScan(isUnreachable);
         runningScan = scan;
-        if (scan.runStep(isUnreachable.or(Chunk::isDamaged), ledger.getColocatedChunks()::contains)) {
+        if (scan.runStep(isUnreachable.or(Chunk::isDamaged), ledger.getColocatedChunks()::contains, ledger::isLost)) {
             finishScan(scan);
         }
         degradedStripeCount =
@@ -84,7 +85,7 @@ public final class RedundancyMonitor {
     }
 
     private StripeScan startScan(Predicate<Chunk> isUnreachable) {
-        List<Chunk> chunks = new ArrayList<>();
+        List<Chunk> chunks = new ArrayList<>(ledger.getUnprotectedFailures());
         streamUnreachableHolders()
                 .forEach(holder -> chunks.addAll(holder.getLease().getCopies().values()));
         Stream.concat(
@@ -96,7 +97,7 @@ public final class RedundancyMonitor {
     }
 
     private void finishScan(StripeScan scan) {
-        recordLosses(scan);
+        losses.recordLosses(lastScan, scan);
         lastScan = scan;
         runningScan = null;
         reserveRequester.reserveSpace(scan.getRepairableBytes());
@@ -133,37 +134,17 @@ public final class RedundancyMonitor {
         return new Reconciliation(identity.getOwnerId(), mark, pendingCount, degradedStripeCount);
     }
 
-    /** Deleting unreadable data also ends its stripes' degradation, which must not look like a repair. */
-    private void recordLosses(StripeScan nextScan) {
-        lostBytesBySession.keySet().removeIf(session -> session.getFiles().isEmpty());
-        Set<Session> sessions = new LinkedHashSet<>();
-        lastScan.getUnreadableBytesByFile().forEach((file, bytes) -> {
-            if (file.isDeleted()) {
-                nextScan.getUnreadableBytesByFile().remove(file);
-                lostBytesBySession.merge(file.getSession(), bytes, Long::sum);
-                sessions.add(file.getSession());
-            }
-        });
-        for (Session session : sessions) {
-            SessionDescriptor descriptor = session.getDescriptor();
-            context.problems.recordEvent(
-                    descriptor.id().toString(),
-                    Problem.createWarning(
-                            "Data lost",
-                            Text.formatMebibytes(lostBytesBySession.getOrDefault(session, 0L)) + " of task "
-                                    + Text.truncateTaskName(descriptor.taskName())
-                                    + " was still unreadable when the task ended or deleted it"));
-        }
-    }
-
     private List<Problem> listProblems() {
         List<Problem> problems = new ArrayList<>();
         lastScan.getUnreadableBytesBySession()
-                .forEach((session, bytes) -> problems.add(Problem.createCritical(
-                        "Data unreadable",
-                        Text.formatMebibytes(bytes) + " of task "
-                                + Text.truncateTaskName(session.getDescriptor().taskName())
-                                + " is unreadable, because several members of its stripes are lost or unreachable")));
+                .forEach(
+                        (session, bytes) -> problems.add(
+                                Problem.createCritical(
+                                        "Data unreadable",
+                                        Text.formatMebibytes(bytes) + " of task "
+                                                + Text.truncateTaskName(
+                                                        session.getDescriptor().taskName())
+                                                + " is unreadable, because its local disk or several members of its stripes are lost or unreachable")));
         if (degradedStripeCount > 0) {
             problems.add(NodeSummary.describeDegradedStripes(
                     degradedStripeCount,

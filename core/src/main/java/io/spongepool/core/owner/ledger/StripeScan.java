@@ -23,13 +23,13 @@ final class StripeScan {
     private int degradedStripeCount;
     private long repairableBytes;
 
-    /** {@code chunks} has each missing or colocated chunk once. */
+    /** {@code chunks} has each missing, lost or colocated chunk once. */
     StripeScan(List<Chunk> chunks) {
         this.chunks = chunks.iterator();
     }
 
     /** Examines up to {@link #STEP_CHUNK_COUNT} chunks, and returns whether that ends the scan. */
-    boolean runStep(Predicate<Chunk> isMissing, Predicate<Chunk> isColocated) {
+    boolean runStep(Predicate<Chunk> isMissing, Predicate<Chunk> isColocated, Predicate<Chunk> isLost) {
         Predicate<Chunk> isDegrading = isMissing.or(isColocated);
         for (int count = 0; count < STEP_CHUNK_COUNT && chunks.hasNext(); count++) {
             Chunk chunk = chunks.next();
@@ -40,6 +40,8 @@ final class StripeScan {
             }
             if (isMissing.test(chunk)) {
                 addMissingChunk(chunk, members.stream().noneMatch(other -> other != chunk && isMissing.test(other)));
+            } else if (isLost.test(chunk)) {
+                addMissingChunk(chunk, false);
             }
         }
         return !chunks.hasNext();

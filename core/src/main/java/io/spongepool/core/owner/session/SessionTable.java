@@ -13,9 +13,11 @@ import io.spongepool.protocol.SessionId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +35,18 @@ public final class SessionTable {
     /** After a restart, a detached session is no sign of a dead task, which may be paused. */
     private static final long REATTACHMENT_NANOS = 20 * Durations.SECOND;
 
+    /** A client gives up its node after 60 s. */
+    private static final long RECONNECTION_NANOS = 60 * Durations.SECOND;
+
     private final NodeContext context;
     private final Consumer<OwnedFile> fileReleaser;
     private final Map<SessionId, Session> sessions = new LinkedHashMap<>();
     private final Map<Integer, ByteCounter> memoryByUser = new HashMap<>();
     private final List<Consumer<Session>> endListeners = new ArrayList<>();
+
+    /** The sessions that have ended since a start with an empty log, while earlier clients may return. Otherwise null. */
+    private @Nullable Set<SessionId> endedIds = new HashSet<>();
+
     private long nextNumber;
     private long lastDetachedCheckNanos;
     private long lastAttachedCheckNanos;
@@ -49,6 +58,15 @@ public final class SessionTable {
 
     public @Nullable Session find(SessionId id) {
         return sessions.get(id);
+    }
+
+    public void markLogRestored() {
+        endedIds = null;
+    }
+
+    /** Returns whether a session that is not in the table belongs to a log that this process has not found. */
+    public boolean wasLostWithLog(SessionId id) {
+        return endedIds != null && !endedIds.contains(id);
     }
 
     public Collection<Session> getSessions() {
@@ -102,6 +120,9 @@ public final class SessionTable {
 
     public void close(Session session) {
         remove(session);
+        if (endedIds != null) {
+            endedIds.add(session.getDescriptor().id());
+        }
         context.appendRecord(new LogRecord.SessionClosed(session.getNumber()));
         session.getFiles().values().forEach(fileReleaser);
         session.getFiles().clear();
@@ -133,6 +154,9 @@ public final class SessionTable {
 
     public void onTick() {
         long now = context.getRunningNanos();
+        if (now > RECONNECTION_NANOS) {
+            endedIds = null;
+        }
         if (sessions.isEmpty() || now - lastDetachedCheckNanos < DETACHED_CHECK_INTERVAL_NANOS) {
             return;
         }

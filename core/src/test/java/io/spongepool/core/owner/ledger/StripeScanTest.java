@@ -28,7 +28,8 @@ class StripeScanTest {
         StripeScan scan = new StripeScan(chunks.stream()
                 .filter(chunk -> missing.contains(chunk) || colocated.contains(chunk))
                 .toList());
-        assertThat(scan.runStep(missing::contains, colocated::contains)).isTrue();
+        assertThat(scan.runStep(missing::contains, colocated::contains, chunk -> false))
+                .isTrue();
         assertThat(scan.getDegradedStripeCount()).isEqualTo(3);
         assertThat(scan.getRepairableBytes()).isEqualTo(CHUNK_BYTES);
         assertThat(scan.getUnreadableBytesByFile()).isEqualTo(Map.of(file, 2L * CHUNK_BYTES));
@@ -47,6 +48,7 @@ class StripeScanTest {
                         examined.add(chunk);
                         return true;
                     },
+                    chunk -> false,
                     chunk -> false);
             assertThat(examined).hasSize(StripeScan.STEP_CHUNK_COUNT);
             assertThat(finished).isEqualTo(step == 3);

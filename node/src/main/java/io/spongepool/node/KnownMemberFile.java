@@ -1,0 +1,36 @@
+package io.spongepool.node;
+
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.node.storage.StateFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Records some members, through which a start with other seeds reaches its cluster when the former seeds are dead. */
+final class KnownMemberFile {
+    private final StateFile file;
+
+    KnownMemberFile(Path memoryDirectory) {
+        file = new StateFile(memoryDirectory.resolve("known-members"));
+    }
+
+    List<NodeInfo> readMembers() {
+        return file.readEntries().orElse(Map.of()).entrySet().stream()
+                .filter(entry -> entry.getValue().contains("\n"))
+                .map(entry -> {
+                    String[] fields = entry.getValue().split("\n", 2);
+                    return new NodeInfo(entry.getKey(), fields[0], fields[1]);
+                })
+                .toList();
+    }
+
+    /** Keeps the previous process's members while this one knows none. */
+    void writeMembers(List<NodeInfo> members) {
+        if (!members.isEmpty()) {
+            Map<String, String> entries = new TreeMap<>();
+            members.forEach(member -> entries.put(member.address(), member.machineId() + "\n" + member.rack()));
+            file.writeEntries(entries);
+        }
+    }
+}
