@@ -1,5 +1,6 @@
 package io.spongepool.adapter;
 
+import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.SwitchPoint;
@@ -16,6 +17,8 @@ public final class FailureRecord {
     private String operation = "";
     private String fileName = "";
     private volatile @Nullable Throwable cause;
+    private volatile boolean isAborted;
+    private @Nullable AbortTimer abortTimer;
 
     /** A separate class, so that a task that never calls {@link #checkRow} does not initialize method handles. */
     private static final class Jvm {
@@ -60,7 +63,19 @@ public final class FailureRecord {
         return Jvm.NO_FAILURES.hasBeenInvalidated();
     }
 
+    synchronized void setAbortTimer(AbortTimer timer) {
+        abortTimer = timer;
+    }
+
+    /** Makes later reads and writes throw an Error, which ends a loop that catches exceptions. */
+    void markAborted() {
+        isAborted = true;
+    }
+
     void checkOperation() throws IOException {
+        if (isAborted) {
+            throw new IOError(describeFailure());
+        }
         if (hasFailed()) {
             throw describeFailure();
         }
@@ -74,6 +89,14 @@ public final class FailureRecord {
             cause = failure;
         }
         SwitchPoint.invalidateAll(new SwitchPoint[] {Jvm.NO_FAILURES});
+        if (abortTimer != null) {
+            try {
+                abortTimer.startThread();
+                abortTimer = null;
+            } catch (OutOfMemoryError e) {
+                // Without heap or threads, the attempt fails only at its checks.
+            }
+        }
     }
 
     /**
@@ -88,7 +111,7 @@ public final class FailureRecord {
         return description;
     }
 
-    private synchronized IOException describeFailure() {
+    synchronized IOException describeFailure() {
         return describeFailure(operation, fileName, Objects.requireNonNull(cause));
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,6 +92,11 @@ public final class SpillStore implements AutoCloseable {
     /** {@code estimator} returns the bytes that the attempt will spill in all, or 0. It runs for each new file. */
     public synchronized void setSizeEstimator(LongSupplier estimator) {
         sizeEstimator = estimator;
+    }
+
+    /** {@code action} runs on its own thread if this store is still open 15 s after a loss, and must end the attempt. */
+    public void setAbortAction(Consumer<IOException> action) {
+        failureRecord.setAbortTimer(new AbortTimer(this, action));
     }
 
     /** Extrapolates a shuffle's size from the inputs that are fetched so far. Returns 0 before the first. */

@@ -34,6 +34,7 @@ final class TaskAttempt implements SpillCounter.Sink {
                 configuration.get(SpongepoolProperties.SOCKET),
                 id.toString(),
                 RetryPolicy.isLastMapReduceAttempt(id.getId(), maxFailureCount));
+        store.setAbortAction(new ContainerTerminator());
         store.getFailureRecord().setMessageFormat("Cannot %1$s spill %2$s %4$s Spongepool");
     }
 

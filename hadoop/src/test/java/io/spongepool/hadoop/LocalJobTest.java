@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs on Hadoop's local runner, each in its own JVM, against real node processes. */
 class LocalJobTest {
@@ -307,14 +308,14 @@ class LocalJobTest {
         }
     }
 
-    @Test
-    void failsAttemptWhenDataIsLostEvenIfReducerIgnoresExceptions() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {WordCountJob.IGNORE_EXCEPTIONS, WordCountJob.RETRY_READS})
+    void failsAttemptWhenDataIsLostEvenIfReducerIgnoresExceptions(String reducerProperty) throws Exception {
         try (LocalCluster cluster =
                 Fixtures.configureCluster(directory).nodeCount(3).start()) {
             socket = cluster.getNode(0).getSocket();
             TaskBarrier barrier = new TaskBarrier(directory, TaskType.REDUCE);
-            HadoopProcess job =
-                    startJob(REDUCE_PLUGIN, barrier.getJobOption(), "-D" + WordCountJob.IGNORE_EXCEPTIONS + "=true");
+            HadoopProcess job = startJob(REDUCE_PLUGIN, barrier.getJobOption(), "-D" + reducerProperty + "=true");
             barrier.waitForAttempt(job, 0);
 
             Fixtures.eraseLentMemory(cluster.getNodes().subList(1, 3));

@@ -30,6 +30,8 @@ public final class WordCountJob extends Configured implements Tool {
 
     /** If true, a mapper skips a line after any Throwable, and a reducer ends normally after an exception. */
     static final String IGNORE_EXCEPTIONS = "test.ignore-exceptions";
+    /** If true, a reducer repeats a failed read until it succeeds. */
+    static final String RETRY_READS = "test.retry-reads";
     /** The number of counters that each mapper creates. */
     static final String COUNTER_COUNT = "test.counter-count";
 
@@ -110,6 +112,14 @@ public final class WordCountJob extends Configured implements Tool {
         public void run(Reducer<Text, IntWritable, Text, IntWritable>.Context context)
                 throws IOException, InterruptedException {
             awaitBarrier(context);
+            while (context.getConfiguration().getBoolean(RETRY_READS, false)) {
+                try {
+                    super.run(context);
+                    return;
+                } catch (IOException | RuntimeException e) {
+                    Thread.sleep(10);
+                }
+            }
             try {
                 super.run(context);
             } catch (IOException | RuntimeException e) {

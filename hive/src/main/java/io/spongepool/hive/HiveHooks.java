@@ -2,6 +2,7 @@ package io.spongepool.hive;
 
 import io.spongepool.adapter.RetryPolicy;
 import io.spongepool.adapter.SpillCounter;
+import io.spongepool.hadoop.ContainerTerminator;
 import io.spongepool.tez.Attempt;
 import io.spongepool.tez.RedirectingFileSystem;
 import java.io.File;
@@ -29,10 +30,11 @@ public final class HiveHooks {
         if (id != null) {
             int maxFailureCount = RetryPolicy.readMaxFailureCount(
                     RetryPolicy.getMapReduceProperty(context.isMap()), context.getJobConf()::getInt);
-            Attempt.begin(
+            Attempt attempt = Attempt.begin(
                     id + " row containers",
                     RetryPolicy.isLastMapReduceAttempt(id.getId(), maxFailureCount),
                     failure -> {});
+            attempt.getStore().setAbortAction(new ContainerTerminator());
         }
         return context;
     }

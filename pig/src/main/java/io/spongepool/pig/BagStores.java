@@ -122,9 +122,19 @@ final class BagStores {
         String name = "Pig " + System.getenv().getOrDefault("CONTAINER_ID", processName);
         SharedStore shared = new SharedStore(new SpillStore(PigAgent.getSocket(), name, isLastAttempt), isLastAttempt);
         shared.lastWriterEndNanos = System.nanoTime();
+        shared.store.setAbortAction(failure -> interruptReaders(shared));
         stores.add(shared);
         tasks.values().forEach(task -> task.readableStores.add(shared));
         return shared;
+    }
+
+    /** A task may wait for a helper thread that the loss has ended, as with a Python UDF. */
+    private synchronized void interruptReaders(SharedStore shared) {
+        tasks.forEach((thread, task) -> {
+            if (task.readableStores.contains(shared)) {
+                thread.interrupt();
+            }
+        });
     }
 
     private void removeTerminatedTasks() {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.apache.pig.EvalFunc;
 import org.apache.pig.PigServer;
 import org.apache.pig.backend.executionengine.ExecJob;
@@ -92,8 +93,20 @@ public final class IgnoredFailureJob {
                 }
             } catch (Throwable e) {
                 System.err.println("Ignored " + e.getClass().getName() + " caused by " + e.getCause());
+                if (Boolean.getBoolean("test.hang-after-failure")) {
+                    awaitInterrupt();
+                }
             }
             return readCount;
+        }
+
+        /** As a Python UDF does when the thread that feeds its process has ended. */
+        private static void awaitInterrupt() throws IOException {
+            try {
+                new CountDownLatch(1).await();
+            } catch (InterruptedException e) {
+                throw new IOException(e);
+            }
         }
     }
 }

@@ -111,6 +111,18 @@ class PigTest extends AbstractAgentTest {
     }
 
     @Test
+    void failsFunctionThatWaitsForEverAfterReadError() throws IOException {
+        List<String> options = List.of(getAgentOptions().get(0), "-Dtest.hang-after-failure=true");
+        try (JobProcess job = startJob(options, IgnoredFailureJob.class, "80000")) {
+            job.waitForBarrier();
+            eraseLentMemory();
+            job.releaseBarrier();
+
+            assertOnlyLaterQueryCommits(job, "Spongepool could not read spill file");
+        }
+    }
+
+    @Test
     void fetchesNothingIfFunctionIgnoresReadError() throws IOException {
         try (JobProcess job = startJob(getAgentOptions(), IgnoredFailureJob.class, "80000", "fetch")) {
             job.waitForBarrier();

@@ -39,6 +39,7 @@ public final class TezHooks {
                 RetryPolicy.isLastAttempt(id.getId(), readMaxFailureCount(task)),
                 failure -> failTask(task, failure));
         attempt.getStore().setSizeEstimator(() -> estimateShuffleBytes(task));
+        attempt.getStore().setAbortAction(failure -> failTask(task, failure));
         RUNNING_ATTEMPTS.put(id.toString(), attempt);
         task.initialize();
     }

@@ -1,6 +1,7 @@
 package io.spongepool.tez;
 
 import io.spongepool.agent.JobBarrier;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.IntWritable;
@@ -34,6 +35,7 @@ public final class IgnoredFailureJob extends TezExampleBase {
     static final String MESSAGE = "The processor ignores ";
     static final String BLOCKED_PRODUCER_PROPERTY = "test.blocked-producer";
 
+    static final String HANG_PROPERTY = "test.hang-after-failure";
     static final String DIRECT_COMMIT_PROPERTY = "test.direct-commit";
 
     /** The task whose index is in {@link #BLOCKED_PRODUCER_PROPERTY} first awaits the barrier. */
@@ -75,6 +77,10 @@ public final class IgnoredFailureJob extends TezExampleBase {
                 }
             } catch (Throwable e) {
                 System.err.println(MESSAGE + ExceptionUtils.getRootCauseMessage(e));
+                while (getContext().getContainerConfiguration().getBoolean(HANG_PROPERTY, false)) {
+                    getContext().notifyProgress();
+                    LockSupport.parkNanos(10_000_000);
+                }
             }
         }
 

@@ -128,18 +128,23 @@ class TezTest extends AbstractYarnTest {
 
     @Test
     void retriesOnLocalDiskWhenCommittingProcessorIgnoresLostData() throws Exception {
-        verifyRetryAfterIgnoredFailure(1, false);
+        verifyRetryAfterIgnoredFailure(1);
+    }
+
+    @Test
+    void retriesProcessorThatNeverReturnsAfterLostData() throws Exception {
+        verifyRetryAfterIgnoredFailure(1, "-D" + IgnoredFailureJob.HANG_PROPERTY + "=true");
     }
 
     @Test
     void commitsNothingWhenProcessorIgnoresLostDataAndSkipsCanCommit() throws Exception {
-        verifyRetryAfterIgnoredFailure(1, true);
+        verifyRetryAfterIgnoredFailure(1, "-D" + IgnoredFailureJob.DIRECT_COMMIT_PROPERTY + "=true");
     }
 
     @Test
     @Tag("long")
     void retriesOnLocalDiskWhenIntermediateProcessorIgnoresLostData() throws Exception {
-        verifyRetryAfterIgnoredFailure(2, false);
+        verifyRetryAfterIgnoredFailure(2);
     }
 
     @Test
@@ -209,14 +214,14 @@ class TezTest extends AbstractYarnTest {
         assertThat(getOwner().getMetric("APPENDED_BYTES_TOTAL")).isZero();
     }
 
-    private void verifyRetryAfterIgnoredFailure(int summationCount, boolean commitsDirectly) throws Exception {
+    private void verifyRetryAfterIgnoredFailure(int summationCount, String... jobOptions) throws Exception {
         startClusters(configurePool(), 3);
         HadoopProcess client = startSession(
                 "output",
-                List.of(
-                        TezCluster.getAgentOption(),
-                        "-Dtez.am.task.max.failed.attempts=2",
-                        "-D" + IgnoredFailureJob.DIRECT_COMMIT_PROPERTY + "=" + commitsDirectly),
+                Stream.concat(
+                                Stream.of(TezCluster.getAgentOption(), "-Dtez.am.task.max.failed.attempts=2"),
+                                Stream.of(jobOptions))
+                        .toList(),
                 List.of("job " + IgnoredFailureJob.class.getName() + " " + input + " OUTPUT " + summationCount));
         loseDataAtBarrier(client);
 
