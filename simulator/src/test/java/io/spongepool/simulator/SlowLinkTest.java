@@ -61,11 +61,30 @@ class SlowLinkTest {
     }
 
     @Test
+    void readDoesNotWaitBehindAllPrefetches() {
+        writeFiles();
+        owner.ingress.bytesPerSecond = MIB;
+        mergeFiles(0, 3);
+        long startNanos = queue.getNanos();
+        client.read(0, (FILE_MIB - 1L) * MIB, MIB, ReadMode.RANDOM, Callback.of(correct -> {}, failures::add));
+        waitForReply();
+        assertThat(queue.getNanos() - startNanos).isLessThan(20 * SECOND);
+    }
+
+    @Test
     void writesAdvanceAtLinkRate() {
         owner.egress.bytesPerSecond = MIB / 2;
         long startNanos = queue.getNanos();
         writeFiles();
         assertThat(queue.getNanos() - startNanos).isLessThan(2 * TOTAL_MIB * SECOND * 3 / 2);
+    }
+
+    @Test
+    void writesAdvanceWhileProbesWaitBehindPayloads() {
+        owner.extraLatencyNanos = 8 * SECOND;
+        owner.transferring = true;
+        writeFiles();
+        assertThat(owner.getStatus().get(Metric.STAGING_BYTES)).isZero();
     }
 
     @Test

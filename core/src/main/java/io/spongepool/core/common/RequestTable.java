@@ -22,6 +22,9 @@ public final class RequestTable {
      */
     public static final long DATA_TIMEOUT_NANOS = 15 * Durations.SECOND;
 
+    /** Extends a timeout while a payload advances on the connection, since the request or its reply may wait behind it. */
+    private static final long MAX_TRANSFER_DELAY_NANOS = 15 * Durations.SECOND;
+
     /** Set in every request id. Releases up to 0.2.0 never set it, and lose the chunks of a holder whose identity changes. */
     public static final long IDENTITY_TRACKING_FLAG = 1L << 62;
 
@@ -109,7 +112,13 @@ public final class RequestTable {
             }
         }
         minAnsweredId = Long.MAX_VALUE;
-        failRequests(request -> now - request.startNanos > request.timeoutNanos);
+        failRequests(request -> isExpired(request, now));
+    }
+
+    private boolean isExpired(Request request, long nowNanos) {
+        long overdueNanos = nowNanos - request.startNanos - request.timeoutNanos;
+        return overdueNanos > MAX_TRANSFER_DELAY_NANOS
+                || (overdueNanos > 0 && !context.environment.network().isTransferring(request.address));
     }
 
     private void failRequests(Predicate<Request> predicate) {

@@ -19,6 +19,11 @@ public interface Network {
     /** Sends or drops {@code message}, without blocking. {@code address} may be this node's, or an alias of a node. */
     void send(String address, PeerMessage message);
 
+    /** Returns whether a payload to or from {@code address} was incomplete and advancing in the last seconds. */
+    default boolean isTransferring(String address) {
+        return false;
+    }
+
     /** Returns false while other nodes are known to fail to connect to this one. */
     default boolean acceptsConnections() {
         return true;

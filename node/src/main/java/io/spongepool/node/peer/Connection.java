@@ -263,15 +263,23 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements F
         } else if (idleSeconds >= IDLE_TIMEOUT_SECONDS) {
             sendGoodbye();
         }
-        checkKeepAlive();
-        checkTimeout("A payload", payloadLink.updateStalledSeconds(), STALL_TIMEOUT_SECONDS);
-        checkTimeout("Sending", writer.updateStalledSeconds(), STALL_TIMEOUT_SECONDS);
+        int payloadStalledSeconds = payloadLink.updateStalledSeconds();
+        int sendStalledSeconds = writer.updateStalledSeconds();
+        boolean transferring = (decoder.getPartialFrameBytes() > 0 && secondsSinceRead <= 1)
+                || (!channel.isWritable() && sendStalledSeconds <= 1)
+                || ((payloadLink.isReceiving() || payloadLink.isSending()) && payloadStalledSeconds <= 1);
+        if (transferring && peer != null) {
+            context.transfers.recordProgress(peer.node().address());
+        }
+        checkKeepAlive(transferring);
+        checkTimeout("A payload", payloadStalledSeconds, STALL_TIMEOUT_SECONDS);
+        checkTimeout("Sending", sendStalledSeconds, STALL_TIMEOUT_SECONDS);
     }
 
     /** TCP's timeout misses a dead connection behind a proxy, which acknowledges the bytes. */
-    private void checkKeepAlive() {
+    private void checkKeepAlive(boolean transferring) {
         boolean written = writer.pollMessageWritten();
-        if (secondsSinceRead <= 1 || peer == null || !peer.supportsRouting()) {
+        if (secondsSinceRead <= 1 || transferring || peer == null || !peer.supportsRouting()) {
             unansweredWriteCount = 0;
             secondsSinceKeepAlive = 0;
         } else if (unansweredWriteCount == MAX_UNANSWERED_WRITE_COUNT) {

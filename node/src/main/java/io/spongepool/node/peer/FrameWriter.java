@@ -28,6 +28,7 @@ final class FrameWriter {
 
     private final PeerContext context;
     private final Channel channel;
+    private final SendProgress progress;
     private final SendQueue queue;
     private final PayloadLink payloadLink;
 
@@ -38,7 +39,6 @@ final class FrameWriter {
 
     private boolean suspended;
 
-    private int stalledSeconds;
     private boolean messageWritten;
     private int version = Preamble.MAX_VERSION;
 
@@ -46,6 +46,7 @@ final class FrameWriter {
         this.payloadLink = payloadLink;
         this.context = context;
         this.channel = channel;
+        this.progress = new SendProgress(channel);
         this.queue = queue;
     }
 
@@ -82,7 +83,7 @@ final class FrameWriter {
         if (suspended || !channel.isWritable()) {
             return;
         }
-        stalledSeconds = 0;
+        progress.recordWrite();
 
         try {
             writeTurn();
@@ -235,8 +236,7 @@ final class FrameWriter {
 
     /** Called once a second; returns how long the socket has refused more bytes. */
     int updateStalledSeconds() {
-        stalledSeconds = channel.isWritable() ? 0 : stalledSeconds + 1;
-        return stalledSeconds;
+        return progress.updateStalledSeconds();
     }
 
     void release() {

@@ -129,6 +129,10 @@ final class PayloadLink {
         reader.expectPayload(header, body);
     }
 
+    boolean isSending() {
+        return writer != null && !writer.isIdle();
+    }
+
     boolean isReceiving() {
         return reader != null && reader.hasPendingFrames();
     }

@@ -11,15 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class PayloadWriter {
     private final PeerContext context;
     private final Channel channel;
+    private final SendProgress progress;
     private final Runnable resumeListener;
     private @Nullable ByteBuf unsentPayload;
     private boolean rateLimited;
-    private int stalledSeconds;
 
     /** {@code resumeListener} runs after a wait for the rate cap, and must lead to {@link #writeSlices}. */
     PayloadWriter(PeerContext context, Channel channel, Runnable resumeListener) {
         this.context = context;
         this.channel = channel;
+        this.progress = new SendProgress(channel);
         this.resumeListener = resumeListener;
     }
 
@@ -35,7 +36,7 @@ final class PayloadWriter {
 
     void writeSlices() {
         while (unsentPayload != null && !rateLimited && channel.isWritable()) {
-            stalledSeconds = 0;
+            progress.recordWrite();
             ByteBuf slice = unsentPayload;
             if (slice.readableBytes() > context.sendLimiter.getUncopiedTransferBytes()) {
                 slice = slice.readRetainedSlice(context.sendLimiter.getUncopiedTransferBytes());
@@ -60,8 +61,7 @@ final class PayloadWriter {
 
     /** Called once a second; returns how long the socket has refused more bytes. */
     int updateStalledSeconds() {
-        stalledSeconds = channel.isWritable() ? 0 : stalledSeconds + 1;
-        return stalledSeconds;
+        return progress.updateStalledSeconds();
     }
 
     void release() {

@@ -30,6 +30,7 @@ final class PeerContext {
     final Map<UUID, PayloadLink> payloadLinksByToken = new ConcurrentHashMap<>();
 
     final PayloadStallTable payloadStalls = new PayloadStallTable();
+    final TransferProgressTable transfers = new TransferProgressTable();
     final LocalAddresses localAddresses;
     final ReachabilityCheck reachability = new ReachabilityCheck();
     final DialFailureTable seedFailures = new DialFailureTable();

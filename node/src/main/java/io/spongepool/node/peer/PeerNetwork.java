@@ -154,6 +154,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public boolean isTransferring(String address) {
+        return context.transfers.hasRecentProgress(address);
+    }
+
+    @Override
     public boolean rejectsHandshakes() {
         return context.seedFailures.hasInboundRejection();
     }

@@ -96,6 +96,18 @@ class PayloadLinkTest {
         assertThat(takeVerifiedReply(receiver)).isEqualTo(4 * MIB);
     }
 
+    @Test
+    void reportsPayloadInTransit() throws Exception {
+        TestPeer sender = startPeer(0, 0);
+        TestPeer receiver = startPeer(0, 1);
+        establishLink(sender, receiver);
+        sender.sendTo(receiver, createReply(4 * MIB, true));
+        await().until(() -> receiver.network.isTransferring(sender.node.address()));
+
+        assertThat(takeVerifiedReply(receiver)).isEqualTo(4 * MIB);
+        await().until(() -> !receiver.network.isTransferring(sender.node.address()));
+    }
+
     /** The idle timeout of either side ends the connection while payloads wait for the rate cap. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

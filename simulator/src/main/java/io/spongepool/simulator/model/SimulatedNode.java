@@ -89,6 +89,7 @@ public final class SimulatedNode implements EventLog {
     public boolean acceptsConnections = true;
 
     public boolean rejectsHandshakes;
+    public boolean transferring;
     /** Until when a check of the reachability runs. A requested one lasts {@link #reachabilityCheckNanos}. */
     private long reachabilityResultNanos;
 
@@ -237,6 +238,11 @@ public final class SimulatedNode implements EventLog {
         @Override
         public boolean isCheckingReachability() {
             return queue.getNanos() < reachabilityResultNanos;
+        }
+
+        @Override
+        public boolean isTransferring(String address) {
+            return transferring;
         }
 
         @Override

@@ -104,6 +104,10 @@ public final class CopyReader {
         return chunk.getLocation().tier() == Tier.LOCAL_DISK ? diskSource : null;
     }
 
+    long getLinkLimitBytes() {
+        return link.getLimitBytes();
+    }
+
     /** Makes later reads of {@code chunk} use its committed location. */
     void discardCleanCopy(Chunk chunk) {
         cleanCopies.discardCopy(chunk);

@@ -25,7 +25,7 @@ public final class FileReader {
         this.context = context;
         this.cache = cache;
         this.decoder = decoder;
-        this.prefetcher = new Prefetcher(context, cache, decoder::readRange);
+        this.prefetcher = new Prefetcher(context, cache, decoder::readRange, decoder::getLinkLimitBytes);
     }
 
     /** Reads a non-empty range within a sealed file. */

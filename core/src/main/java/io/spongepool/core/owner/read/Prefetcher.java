@@ -2,6 +2,7 @@ package io.spongepool.core.owner.read;
 
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the cache ahead of sequential readers, within their shares, and removes what they no longer use. */
@@ -26,6 +28,7 @@ final class Prefetcher {
     private static final long MEMORY_PREFETCH_NANOS = 25 * Durations.MILLISECOND;
     private static final long MIN_MEMORY_PREFETCH_BYTES = 16 << 20;
     private static final int OPEN_FILES_PER_BATCHED_FETCH = 8;
+    private static final int MAX_BACKLOG_WINDOWS = 2;
     private static final int MAX_BATCH_SIZE = 1024;
     private static final long MAX_BATCH_DELAY_NANOS = 10 * Durations.MILLISECOND;
 
@@ -36,6 +39,8 @@ final class Prefetcher {
     private final ReadCache cache;
     private final CursorTable cursors;
     private final BiConsumer<ChunkRange, Callback<Payload>> loader;
+    private final LongSupplier linkLimitBytes;
+    private final ByteCounter pendingRemoteBytes = new ByteCounter("remote prefetches");
     private final Queue<Runnable> deferredFetches = new ArrayDeque<>();
 
     /** A file has been refused a part of its share since the last tick. */
@@ -44,11 +49,16 @@ final class Prefetcher {
     private long lastExpiryNanos;
     private boolean timerScheduled;
 
-    Prefetcher(NodeContext context, ReadCache cache, BiConsumer<ChunkRange, Callback<Payload>> loader) {
+    Prefetcher(
+            NodeContext context,
+            ReadCache cache,
+            BiConsumer<ChunkRange, Callback<Payload>> loader,
+            LongSupplier linkLimitBytes) {
         this.context = context;
         this.cache = cache;
         this.cursors = new CursorTable(cache.getCapacityBytes() - getReserveBytes());
         this.loader = loader;
+        this.linkLimitBytes = linkLimitBytes;
     }
 
     /** Call before a sequential read is served, and {@link #finishRead} after it. */
@@ -174,7 +184,7 @@ final class Prefetcher {
         for (int count = 0; count < PREFETCHED_FILES_PER_OPEN && !files.isEmpty(); count++) {
             OwnedFile file = files.iterator().next();
             long length = roundUpToBlock(file, headBytes);
-            if (length > Math.min(cursors.getUnopenedFreeBytes(opened), getUnreservedBytes())) {
+            if (isLinkBacklogged() || length > Math.min(cursors.getUnopenedFreeBytes(opened), getUnreservedBytes())) {
                 return;
             }
             files.remove(file);
@@ -199,6 +209,8 @@ final class Prefetcher {
             } else if (chunk.getLocation() instanceof Location.Staged) {
                 // It may leave this node before it is read, so the next read looks again.
                 break;
+            } else if (chunk.getLocation() instanceof Location.Remote && isLinkBacklogged()) {
+                break;
             } else if (chunk.isInLocalMemory()
                     && reader.getRequestBytes() >= Math.max(MIN_ALIGNED_TRANSFER_BYTES, chunk.getBlockBytes())) {
                 // Only short requests gain from sharing a read of the page cache.
@@ -220,7 +232,26 @@ final class Prefetcher {
     }
 
     private ReadCache.Extent loadExtent(ChunkRange range) {
-        return cache.loadExtent(range, callback -> deferredFetches.add(() -> loader.accept(range, callback)));
+        int remoteBytes = range.chunk().getLocation() instanceof Location.Remote ? range.length() : 0;
+        pendingRemoteBytes.add(remoteBytes);
+        return cache.loadExtent(
+                range,
+                callback -> deferredFetches.add(() -> loader.accept(
+                        range,
+                        Callback.of(
+                                data -> {
+                                    pendingRemoteBytes.subtract(remoteBytes);
+                                    callback.onSuccess(data);
+                                },
+                                failure -> {
+                                    pendingRemoteBytes.subtract(remoteBytes);
+                                    callback.onFailure(failure);
+                                }))));
+    }
+
+    /** A read that misses the cache waits behind the pending prefetches, which on a slow link could take minutes. */
+    private boolean isLinkBacklogged() {
+        return pendingRemoteBytes.get() >= MAX_BACKLOG_WINDOWS * linkLimitBytes.getAsLong();
     }
 
     /** A file of a wide merge is not read again for a while, so its fetch can wait to share a message with others. */

@@ -93,6 +93,11 @@ public final class RangeDecoder {
                         callback::onFailure));
     }
 
+    /** Returns the bytes that may be in flight from all holders together. */
+    long getLinkLimitBytes() {
+        return fetcher.getLinkLimitBytes();
+    }
+
     void onTick() {
         fetcher.onTick();
     }

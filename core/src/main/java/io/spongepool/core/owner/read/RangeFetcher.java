@@ -65,6 +65,10 @@ public final class RangeFetcher {
         }
     }
 
+    long getLinkLimitBytes() {
+        return copyReader.getLinkLimitBytes();
+    }
+
     void onTick() {
         copyReader.onTick();
         rebuilder.onTick();
