@@ -28,7 +28,8 @@ final class FileKeeper {
 
     private static final int POLLS_PER_FULL_CHECK = 12;
     private static final long SETTLE_MILLIS = 30;
-    private static final long STOP_TIMEOUT_MILLIS = 10_000;
+    /** A restorer can hang on a disk, and the stop must release the port and the locks before systemd sends SIGKILL. */
+    private static final long STOP_TIMEOUT_MILLIS = 4000;
 
     /** Recreates what is missing, and is cheap if nothing is. */
     interface Restorer {

@@ -2,6 +2,7 @@ package io.spongepool.node;
 
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.NodeConfig;
+import io.spongepool.node.storage.DirectoryLock;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class NodeMain {
     private static void stopAndHalt(Node node) {
         try {
             node.stopGracefully();
+            DirectoryLock.abandonAllLocks();
             LOG_STREAM.waitUntilWritten(LOG_FLUSH_TIMEOUT);
             Runtime.getRuntime().halt(0);
         } catch (Exception e) {

@@ -6,6 +6,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,15 +20,31 @@ public final class DirectoryLock implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryLock.class);
     public static final String FILE_NAME = "node.lock";
 
+    private static final Set<DirectoryLock> PROCESS_LOCKS =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
     private record LockedFile(NativeFile file, Object fileKey) {}
 
     private final Path directory;
     private final Path path;
-    private volatile @Nullable LockedFile lockedFile;
+    private final AtomicReference<@Nullable LockedFile> lockedFile = new AtomicReference<>();
+    private volatile boolean abandoned;
 
     public DirectoryLock(Path directory) {
         this.directory = directory;
         path = directory.resolve(FILE_NAME);
+        PROCESS_LOCKS.add(this);
+    }
+
+    /**
+     * Releases every lock of this process for good. Call it just before the exit: while a thread is blocked on a disk,
+     * the kernel closes none of the process's files, and the next node could not start.
+     */
+    public static void abandonAllLocks() {
+        // A close can block too, after it has released the lock.
+        ExecutorService pool = ThreadPools.createPool("unlock", Math.max(1, PROCESS_LOCKS.size()));
+        PROCESS_LOCKS.forEach(lock -> pool.execute(lock::abandon));
+        ThreadPools.stopPool(pool);
     }
 
     /** Returns whether any node has used {@code directory}. */
@@ -64,10 +85,14 @@ public final class DirectoryLock implements AutoCloseable {
                         directory,
                         Files.readString(path, StandardCharsets.ISO_8859_1).strip());
             }
-            lockedFile = new LockedFile(file, Directories.readFileKey(path));
+            lockedFile.set(new LockedFile(file, Directories.readFileKey(path)));
         } catch (IOException e) {
             file.close();
             throw e;
+        }
+        if (abandoned) {
+            closeFile();
+            throw new IOException("Cannot lock " + directory + ", because the node is stopping");
         }
         try {
             Files.writeString(path, ProcessHandle.current().pid() + "\n");
@@ -78,12 +103,12 @@ public final class DirectoryLock implements AutoCloseable {
     }
 
     public boolean isHeld() {
-        return lockedFile != null;
+        return lockedFile.get() != null;
     }
 
     /** Returns whether the locked file is still in the directory. After a removal or an unmount it is not. */
     public boolean isIntact() {
-        LockedFile locked = lockedFile;
+        LockedFile locked = lockedFile.get();
         return locked != null && Directories.hasFileKey(path, locked.fileKey());
     }
 
@@ -95,8 +120,17 @@ public final class DirectoryLock implements AutoCloseable {
     /** Closes the file, which would prevent an unmount. */
     @Override
     public synchronized void close() {
-        LockedFile locked = lockedFile;
-        lockedFile = null;
+        closeFile();
+    }
+
+    /** Unlike {@link #close}, it does not wait for a thread that hangs in {@link #ensureLocked}. */
+    private void abandon() {
+        abandoned = true;
+        closeFile();
+    }
+
+    private void closeFile() {
+        LockedFile locked = lockedFile.getAndSet(null);
         if (locked != null) {
             locked.file().close();
         }

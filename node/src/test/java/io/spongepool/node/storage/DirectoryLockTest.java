@@ -2,6 +2,7 @@ package io.spongepool.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spongepool.node.os.ProcessUsers;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,6 +56,20 @@ class DirectoryLockTest {
                         .contains("available: false");
             }
             second.ensureLocked();
+        }
+    }
+
+    @Test
+    void abandonsLockForGoodWhileAnotherThreadHoldsItsMonitor() throws Exception {
+        try (DirectoryLock first = new DirectoryLock(root)) {
+            first.ensureLocked();
+            synchronized (first) {
+                DirectoryLock.abandonAllLocks();
+                await().atMost(Duration.ofSeconds(30)).until(() -> !DirectoryLock.isLocked(root));
+            }
+
+            assertThatThrownBy(first::ensureLocked).hasMessageContaining("the node is stopping");
+            assertThat(DirectoryLock.isLocked(root)).isFalse();
         }
     }
 
