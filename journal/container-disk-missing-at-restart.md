@@ -7,7 +7,7 @@
 - **Fix.** `SegmentLocator` keeps such a segment until its slots are freed, and finds it in any later listing. Its slots are
   reported as unreliable, so stripes are repaired, and they take no space of a file system. A dead disk can therefore be
   removed as before.
-- **Limit.** The node cannot tell the empty directory from a replaced disk, and writes new chunks to it.
+- **Limit.** The empty directory took new chunks, until a [later fix](empty-bind-mount-takes-chunks.md).
 - **Tests.** `MissingSegmentTest.keepsSlotsOfFileThatEmptyDirectoryLacks` and `forgetsMissingFileOnceItsSlotsAreFreed`, and
   the case.
 - **Cost.** Lost chunks count against `disk.size` until they are repaired or deleted.

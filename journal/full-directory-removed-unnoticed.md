@@ -7,7 +7,7 @@
 - **Fix.** A full directory is sampled instead of attached again, so a removal fails it. Each listing also reports the slots
   of the live segments that it lacks.
 - **Limit.** A directory is listed only at the start and while it is full or failed. A single file that is removed at another
-  time stays readable through its descriptor, or is found by a read or a scrub.
+  time needed a [later fix](removed-chunk-file-goes-unnoticed.md).
 - **Tests.** `MissingSegmentTest.failsFullDirectoryThatWasRemoved` and `reportsSlotsOfFileThatWasRemovedFromFullDirectory`,
   and the case.
 - **Cost.** None.

@@ -1,8 +1,12 @@
-# Holders of release 0.2.0 verify nothing for the health check (open)
+# Holders of release 0.2.0 verified nothing for the health check
 
 - **Found by** an independent tester of the fixes of the network and the health check, a model.
-- **Symptom.** During a rolling upgrade, a flipped bit on a holder of 0.2.0 passes the check, as it does before the upgrade.
-- **Cause.** That release has no request that makes it verify. It does so when it restarts for its own upgrade.
-- **Not built.** An upgraded owner could fetch all its copies from such holders. Owners of 0.2.0 cannot, and no other node knows
-  their checksums, so the gap would stay for most of an upgrade, while each step moved all that data over the network.
-- **Test.** The case, which is expected to fail.
+- **Symptom.** During a rolling upgrade, a flipped bit on a holder of 0.2.0 passed the check, and one crash then lost data.
+- **Cause.** That release has no request that makes it verify.
+- **Fix.** It returns a negative mark unchanged, which identifies it. If such a member holds chunks, the check sends the others the mark
+  -3. `RemoteCopyScrubber` then fetches and verifies the owner's copies on each holder that does not show that it verifies. A copy
+  that cannot be read stays pending, so the check does not pass.
+- **What remains.** Chunks whose owner and holder both run 0.2.0 stay unverified (`health-check-skips-old-owner`): neither has a request for
+  it, and no third node can learn their checksums. Refusing to pass would stop the upgrade for as long as old owners run tasks.
+- **Tests.** `HiddenFaultTest.ownerVerifiesCopiesOnHolderThatDoesNot`, and the case.
+- **Cost.** During an upgrade, each check moves those chunks over the network, one at a time for each owner. None afterwards.

@@ -24,7 +24,7 @@ A copy's name has a hash of the boot id and of `memory.directory`, so neither a 
 replay leaves an empty log, so that the same records are not restored forever.
 
 **What remains.** Bytes that were still in staging are lost with the tmpfs files, and their reads fail. A node without a
-disk has no copy.
+disk has no copy. A [later fix](tmpfs-removal-loses-staging.md) narrows both.
 
 **Test.** `LogCopyTest`, `LogRestorerTest`.
 

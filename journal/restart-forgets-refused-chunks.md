@@ -13,7 +13,7 @@
 - **Limit.** An error that a node of an earlier release has consumed left no marker. Wait for `--wait-healthy` before an
   upgrade. Refused pages are clean, so the kernel can drop them before they have moved. That probably explains two losses in
   over 30 runs of the case after the fix. In the one with logs, six chunks had left the page cache and read as zeros. The same
-  machine evicted 9% of a clean file that no node used within five minutes, with 77 GiB free.
+  machine evicted 9% of a clean file that no node used within five minutes, with 77 GiB free. That has [its own fix](evicted-refused-pages-lose-chunks.md).
 - **Tests.** `WriteBackMarkersTest`, `NativeSegmentFilesTest.reportsRestoredChunksWhoseErrorThePreviousProcessReceived` and
   `rewritesCachedChunksAfterProcessEndedDuringWriteBack`, and the case.
 - **Cost.** A file on tmpfs is created and deleted for each write-back call, an estimated 20 µs. After a kill, up to 64 MiB of

@@ -8,7 +8,7 @@
 of a disk directory in the default memory directory, and in the parent and the siblings of the configured one.
 
 **What remains.** In that one restart the node does not notice a memory directory elsewhere, another socket or a removed disk directory.
-Nothing that 0.2.0 leaves names them.
+A [later fix](upgrade-with-removed-disk-loses-data.md) covers most of that.
 
 **Test.** `ChangedPathTest.refusesOtherMemoryDirectoryAtUpgrade`.
 

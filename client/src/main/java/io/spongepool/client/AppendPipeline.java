@@ -122,7 +122,7 @@ final class AppendPipeline extends BufferHolder implements Runnable {
             flushBuffer(0);
             file.endOffset.set(appends.getAcknowledgedOffset());
             if (!appends.hasRefusedBytes()) {
-                throw failure.toException();
+                throw failure.toTransferException(connection);
             }
             moveToOverflow();
         }

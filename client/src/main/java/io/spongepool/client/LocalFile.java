@@ -191,6 +191,7 @@ final class LocalFile {
                 extent.segment.readBytes(extent.getSegmentOffset(position), buffer, 0, count);
                 try {
                     copy.segment.writeBytes(copy.getSegmentOffset(position), buffer, 0, count);
+                    copy.segment.syncUnlessIn(store.readDirectories());
                 } catch (IOException e) {
                     store.recordFailure(copy.segment);
                     throw e;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -83,6 +84,13 @@ final class LocalSegment {
     /** Returns whether a file system with {@code freeBytes} takes new pages. The node fills the rest, as it can count exactly. */
     static boolean hasRoom(long freeBytes, long reserveBytes) {
         return reserveBytes == 0 || freeBytes - reserveBytes >= InitialGrant.MIN_FREE_BYTES;
+    }
+
+    /** Waits for the device if the node has withdrawn this segment's directory, whose disk may refuse write-backs. */
+    void syncUnlessIn(List<String> publishedDirectories) throws IOException {
+        if (!publishedDirectories.contains(path.getParent())) {
+            file.getFD().sync();
+        }
     }
 
     /** XFS allocates as much again ahead of writes that extend a file, and keeps that while the file is open. */

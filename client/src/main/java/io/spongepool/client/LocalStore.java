@@ -390,6 +390,14 @@ final class LocalStore {
         return extent;
     }
 
+    /** The node withdraws the directories of failed and full disks. A stopped node has no grant file. */
+    List<String> readDirectories() {
+        InitialGrant grant = InitialGrant.readFile(socket);
+        List<String> directories = grant.equals(InitialGrant.NONE) ? lastDirectories : grant.directories();
+        lastDirectories = directories;
+        return directories;
+    }
+
     /** Deletes all segments. Idempotent. */
     synchronized void close() {
         closed = true;
@@ -504,10 +512,7 @@ final class LocalStore {
     private @Nullable LocalSegment createSegment(boolean dedicated) {
         int number = (int) createdSegmentCount.getAndIncrement();
         String name = namePrefix + "-" + number;
-        // The node withdraws the directories of failed and full disks. A stopped node has no grant file.
-        InitialGrant grant = InitialGrant.readFile(socket);
-        List<String> directories = grant.equals(InitialGrant.NONE) ? lastDirectories : grant.directories();
-        lastDirectories = directories;
+        List<String> directories = readDirectories();
         long minFreeBytes = InitialGrant.readReserveBytes(socket, reserveBytes);
         reserveBytes = minFreeBytes;
         // The kernel limits the dirty pages of each disk, so even a small spill is spread over all of them.

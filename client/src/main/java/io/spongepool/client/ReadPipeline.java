@@ -2,7 +2,6 @@ package io.spongepool.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spongepool.protocol.ErrorCode;
 import io.spongepool.protocol.FrameHeader;
 import io.spongepool.protocol.MessageType;
 import io.spongepool.protocol.ProtocolLimits;
@@ -251,10 +250,7 @@ final class ReadPipeline extends BufferHolder {
                 }
                 discardReads(-1);
                 if (!read.speculative && !read.failure.equals(RequestFailure.CONNECTION_LOST)) {
-                    // The range was acknowledged, so a node that calls it invalid has lost it.
-                    throw read.failure.code == ErrorCode.INVALID_REQUEST && connection.isUsable()
-                            ? new DataUnavailableException(read.failure.message)
-                            : read.failure.toException();
+                    throw read.failure.toTransferException(connection);
                 }
             }
         } finally {

@@ -25,6 +25,13 @@ final class RequestFailure {
         this.message = message;
     }
 
+    /** For a read or an append, which refers only to acknowledged bytes: a node that calls it invalid has lost them. */
+    IOException toTransferException(NodeConnection connection) {
+        return code == ErrorCode.INVALID_REQUEST && connection.isUsable()
+                ? new DataUnavailableException(message)
+                : toException();
+    }
+
     IOException toException() {
         if (code == null) {
             return new NodeUnavailableException(message);

@@ -130,7 +130,7 @@ final class UnacknowledgedAppends {
                 file.checkUsable();
             }
             if (request.failure != null) {
-                throw request.failure.toException();
+                throw request.failure.toTransferException(session.connection);
             }
         } finally {
             memory.lock.unlock();

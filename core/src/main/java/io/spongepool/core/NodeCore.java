@@ -189,6 +189,8 @@ public final class NodeCore {
             }
             holder.requestVerification();
             owner.getScrubber().requestVerification();
+        } else if (request.sequenceMark() == Reconciliation.FETCH_MARK) {
+            owner.getRemoteScrubber().requestVerification();
         }
         HeldChunks held = holder.describeHeldChunks();
         Reconciliation reconciliation = owner.getRedundancy().reconcileHolders(request.sequenceMark());
@@ -200,7 +202,9 @@ public final class NodeCore {
                 unconfirmed ? reconciliation.addPendingHolder() : reconciliation,
                 new HeldChunks(
                         held.owners(),
-                        held.unverifiedCount() + owner.getScrubber().countPendingMembers()));
+                        held.unverifiedCount()
+                                + owner.getScrubber().countPendingMembers()
+                                + owner.getRemoteScrubber().countPendingCopies()));
     }
 
     private final class Dispatcher implements PeerListener {

@@ -6,10 +6,12 @@ import io.spongepool.node.config.Settings;
 import io.spongepool.node.metadata.LogRestorer;
 import io.spongepool.node.metadata.LogSummary;
 import io.spongepool.node.metadata.MappedMetadataLog;
+import io.spongepool.node.metadata.StagingRestorer;
 import io.spongepool.node.os.BootId;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.DiskQueries;
 import io.spongepool.node.storage.disk.MountGuard;
+import io.spongepool.node.storage.disk.WriteBackMarkers;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.memory.TmpfsSegmentSource;
 import java.io.IOException;
@@ -37,6 +39,11 @@ final class LogLocator {
         diskDirectories = config.get(Settings.DISK_DIRECTORIES);
     }
 
+    /** Returns where a node without disks keeps its log's copy. Cleaners of /dev/shm leave the socket's directory alone. */
+    static Path getDisklessCopyDirectory(NodeConfig config) {
+        return Path.of(config.get(Settings.NODE_SOCKET) + ".log-copy");
+    }
+
     /** Returns the summary of the log that the core will replay. A refusal has discarded no usable data. */
     Optional<LogSummary> prepareLog() throws IOException {
         List<Path> missingLogFiles = resolveLinks(MappedMetadataLog.listPaths(memoryDirectory));
@@ -54,8 +61,14 @@ final class LogLocator {
         if (log.isEmpty()) {
             restoreLog(records);
             log = LogSummary.read(memoryDirectory);
+            if (log.isPresent()) {
+                WriteBackMarkers.recordLoss(memoryDirectory);
+            }
         }
         new RestartChecks(config, log).checkPaths(records);
+        if (log.isPresent() && log.get().getSessionCount() > 0) {
+            StagingRestorer.restoreSegments(log.get(), memoryDirectory, diskDirectories);
+        }
         return log;
     }
 
@@ -103,6 +116,9 @@ final class LogLocator {
                 .toList();
         Set<Path> directories = new LinkedHashSet<>(diskDirectories);
         directories.addAll(previousDirectories);
+        if (diskDirectories.isEmpty()) {
+            directories.add(getDisklessCopyDirectory(config));
+        }
         if (LogRestorer.restoreLog(memoryDirectory, List.copyOf(directories))) {
             return;
         }

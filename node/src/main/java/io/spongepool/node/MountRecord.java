@@ -15,44 +15,61 @@ import java.util.Properties;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the mount points of the disk directories across restarts, in the memory directory. */
+/** Keeps the mounts of the disk directories across restarts, in the memory directory. */
 final class MountRecord {
     private static final Logger LOG = LoggerFactory.getLogger(MountRecord.class);
+
+    /** The key of a directory's origin is this prefix and its path, which matches no directory in an earlier release. */
+    private static final String ORIGIN_PREFIX = "origin ";
 
     final MountGuard guard;
 
     private final Path file;
-    private Map<Path, Path> storedMountPoints = new HashMap<>();
+    private Properties storedProperties = new Properties();
 
     MountRecord(Path memoryDirectory) {
         file = memoryDirectory.resolve("mounts");
+        Map<Path, Path> mountPoints = new HashMap<>();
+        Map<Path, MountGuard.Origin> origins = new HashMap<>();
         if (Files.exists(file)) {
             try (InputStream input = Files.newInputStream(file)) {
-                Properties properties = new Properties();
-                properties.load(input);
-                properties.forEach(
-                        (key, value) -> storedMountPoints.put(Path.of((String) key), Path.of((String) value)));
+                storedProperties.load(input);
+                for (String key : storedProperties.stringPropertyNames()) {
+                    String value = storedProperties.getProperty(key);
+                    String[] fields = value.split(" ", 2);
+                    if (!key.startsWith(ORIGIN_PREFIX)) {
+                        mountPoints.put(Path.of(key), Path.of(value));
+                    } else if (fields.length == 2) {
+                        origins.put(
+                                Path.of(key.substring(ORIGIN_PREFIX.length())),
+                                new MountGuard.Origin(fields[0], fields[1]));
+                    }
+                }
             } catch (IOException | IllegalArgumentException e) {
                 LOG.warn("Ignoring {}: {}", file, e.toString());
             }
         }
-        guard = new MountGuard(storedMountPoints, "stop the node and delete " + file);
+        guard = new MountGuard(mountPoints, "stop the node and delete " + file);
+        guard.getOrigins().putAll(origins);
     }
 
     /** Writes the file if it is outdated or missing. The node works without it, as it must on a full tmpfs. */
     synchronized void restoreFile() {
-        Map<Path, Path> mountPoints = guard.getMountPoints();
-        if (mountPoints.isEmpty() || (mountPoints.equals(storedMountPoints) && Files.exists(file))) {
+        Properties properties = new Properties();
+        guard.getMountPoints()
+                .forEach((directory, mountPoint) -> properties.put(directory.toString(), mountPoint.toString()));
+        guard.getOrigins()
+                .forEach((directory, origin) ->
+                        properties.put(ORIGIN_PREFIX + directory, origin.deviceNumber() + " " + origin.root()));
+        if (properties.isEmpty() || (properties.equals(storedProperties) && Files.exists(file))) {
             return;
         }
-        Properties properties = new Properties();
-        mountPoints.forEach((directory, mountPoint) -> properties.put(directory.toString(), mountPoint.toString()));
-        storedMountPoints = Map.of();
+        storedProperties = new Properties();
         try {
             ByteArrayOutputStream output = new ByteArrayOutputStream();
             properties.store(output, null);
             TextFiles.writeIfDifferent(file, output.toString(StandardCharsets.US_ASCII), FileModes.PRIVATE_FILE);
-            storedMountPoints = mountPoints;
+            storedProperties = properties;
         } catch (IOException e) {
             LOG.debug("Cannot write {}", file, e);
         }

@@ -31,6 +31,7 @@ import io.spongepool.node.metadata.LogCopier;
 import io.spongepool.node.metadata.LogQuarantine;
 import io.spongepool.node.metadata.LogSummary;
 import io.spongepool.node.metadata.MappedMetadataLog;
+import io.spongepool.node.metadata.StagingCopier;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.ProcfsProcessMonitor;
 import io.spongepool.node.peer.PeerNetwork;
@@ -38,6 +39,7 @@ import io.spongepool.node.peer.PeerSettings;
 import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.security.Credentials;
 import io.spongepool.node.selftest.SelfTest;
+import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.disk.DiskDirectories;
 import io.spongepool.node.storage.disk.WriteBackMarkers;
@@ -125,7 +127,7 @@ final class Node {
                 .toList();
         MemoryDirectory memoryFiles = new MemoryDirectory(memoryDirectory, workingDirectories);
         MappedMetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
-        metadataLog.setCopier(registerResource(new LogCopier(memoryDirectory, workingDirectories, disks::isAttached)));
+        metadataLog.setCopier(registerResource(createLogCopier(memoryDirectory, workingDirectories, disks)));
 
         MappedMemoryStore localMemory = MappedMemoryStore.openLocal(memoryFiles, workers, core);
 
@@ -174,6 +176,14 @@ final class Node {
         localMemory.tryReserveMemory(reservedStagingBytes);
         PathRecord paths = PathRecord.create(config, metadataLog.getStarted());
         paths.writeFiles(disks::isAttached);
+        registerResource(new StagingCopier(
+                        memoryDirectory,
+                        () -> workingDirectories.get().stream()
+                                .filter(disks::isAttached)
+                                .toList(),
+                        () -> CompletableFuture.supplyAsync(disk::getAvailableBytes, core)
+                                .join()))
+                .start(metadataLog);
 
         PoolLimitController poolLimit =
                 PoolLimitController.start(ComponentSettings.createPoolSettings(config), admin, localMemory, disk, core);
@@ -275,6 +285,15 @@ final class Node {
             }
             throw e;
         }
+    }
+
+    private LogCopier createLogCopier(
+            Path memoryDirectory, Supplier<List<Path>> workingDirectories, DiskDirectories disks) throws IOException {
+        if (!config.get(Settings.DISK_DIRECTORIES).isEmpty()) {
+            return new LogCopier(memoryDirectory, workingDirectories, disks::isAttached);
+        }
+        List<Path> directories = List.of(LogLocator.getDisklessCopyDirectory(config));
+        return new LogCopier(memoryDirectory, () -> directories, Directories::tryCreateOwnDirectory);
     }
 
     private void addProblemSource(Supplier<List<Problem>> source) {

@@ -69,6 +69,12 @@ record PathRecord(
                 .toList();
     }
 
+    List<Path> filterDirectoriesWithCopy(List<Path> directories) {
+        return DiskQueries.queryPaths(
+                directories,
+                directory -> readFile(directory.resolve(FILE_NAME)).contains(this) ? List.of(directory) : List.of());
+    }
+
     List<Path> listDiskDirectories() {
         return diskDirectories.stream().map(Path::of).toList();
     }
@@ -76,6 +82,12 @@ record PathRecord(
     boolean describesLog(LogSummary log) {
         LogRecord.Started started = log.getSnapshotStarted();
         return ownerId == started.ownerId() && epoch == started.epoch();
+    }
+
+    /** Returns whether {@code log} is of this start or of a later one. */
+    boolean precedesLog(LogSummary log) {
+        return ownerId == log.getStarted().ownerId()
+                && epoch <= log.getStarted().epoch();
     }
 
     /** Writes the copies in the directories. Those on the disks, which can hang, are written in the background. */

@@ -9,18 +9,15 @@ import io.spongepool.node.os.FileModes;
 import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.DiskQueries;
+import io.spongepool.node.storage.disk.DiskDirectories;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Refuses a change of paths that would cut running tasks off from intact data, before the node deletes anything. */
 final class RestartChecks {
     private final NodeConfig config;
-    private final Path memoryDirectory;
     private final List<Path> diskDirectories;
     private final Optional<LogSummary> log;
 
@@ -28,20 +25,21 @@ final class RestartChecks {
     RestartChecks(NodeConfig config, Optional<LogSummary> log) {
         this.config = config;
         this.log = log;
-        memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
         diskDirectories = config.get(Settings.DISK_DIRECTORIES);
     }
 
     /** {@code records} are those that were found at the configured paths. */
     void checkPaths(List<PathRecord> records) throws IOException {
         for (PathRecord record : records) {
-            if (log.isPresent() && record.describesLog(log.get())) {
+            boolean current = log.isPresent() && record.describesLog(log.get());
+            if (current) {
                 checkSocket(record, log.get());
                 checkDiskDirectories(record, log.get());
-                continue;
             }
+            // The configured directory may be a stale copy of that one, which a running node rewrites after a rename.
             Path previous = Path.of(record.memoryDirectory());
-            Optional<LogSummary> previousLog = readUnusedLog(previous).filter(record::describesLog);
+            Optional<LogSummary> previousLog =
+                    readUnusedLog(previous).filter(current ? record::precedesLog : record::describesLog);
             if (previousLog.isPresent()) {
                 checkMemoryDirectory(previous, previousLog.get());
                 record.deleteMemoryFile();
@@ -49,36 +47,24 @@ final class RestartChecks {
         }
         if (records.isEmpty() && log.isEmpty()) {
             checkUnrecordedMemoryDirectory();
+        } else if (log.isPresent() && records.stream().noneMatch(record -> isRecorded(record, log.get()))) {
+            new UpgradeChecks(config).checkPaths(log.get());
         }
     }
 
-    /**
-     * Release 0.2.0 has recorded no paths, but has written its process id to the lock file of each directory. So its
-     * memory directory can be recognized if it is the default, or the parent or a sibling of the configured one.
-     */
+    /** A process that has ended just after its start leaves the record of the one before, with the same paths. */
+    private boolean isRecorded(PathRecord record, LogSummary summary) {
+        return record.describesLog(summary)
+                || (record.ownerId() == summary.getStarted().ownerId()
+                        && record.listDiskDirectories().equals(diskDirectories)
+                        && Path.of(record.socket()).equals(config.get(Settings.NODE_SOCKET)));
+    }
+
     private void checkUnrecordedMemoryDirectory() throws IOException {
-        List<String> processIds =
-                DiskQueries.queryPaths(
-                                diskDirectories, directory -> List.of(DirectoryLock.readLastProcessId(directory)))
-                        .stream()
-                        .filter(processId -> !processId.isEmpty())
-                        .toList();
-        if (processIds.isEmpty()) {
-            return;
-        }
-        Path parent = memoryDirectory.resolveSibling("");
-        List<Path> candidates = new ArrayList<>(List.of(Path.of(Settings.MEMORY_DIRECTORY.defaultText()), parent));
-        candidates.addAll(DiskQueries.queryPaths(List.of(parent), directory -> {
-            try (Stream<Path> entries = Files.list(directory)) {
-                return entries.toList();
-            }
-        }));
-        for (Path candidate : candidates) {
-            if (processIds.contains(DirectoryLock.readLastProcessId(candidate))) {
-                Optional<LogSummary> previousLog = readUnusedLog(candidate);
-                if (previousLog.isPresent()) {
-                    checkMemoryDirectory(candidate, previousLog.get());
-                }
+        for (Path candidate : new UpgradeChecks(config).listPreviousMemoryDirectories()) {
+            Optional<LogSummary> previousLog = readUnusedLog(candidate);
+            if (previousLog.isPresent()) {
+                checkMemoryDirectory(candidate, previousLog.get());
             }
         }
     }
@@ -122,13 +108,28 @@ final class RestartChecks {
                 directory -> fileKeys.contains(Directories.readFileKey(directory)) || DirectoryLock.isLocked(directory)
                         ? List.of()
                         : List.of(directory));
-        if (!working.isEmpty()) {
-            throw createRefusal(
-                    Settings.DISK_DIRECTORIES,
-                    "included " + working.get(0),
-                    summary,
-                    ". If its disk has failed, unmount it or rename the directory");
+        for (Path directory : working) {
+            if (!tryMergeRecreatedDirectory(record, directory)) {
+                throw createRefusal(
+                        Settings.DISK_DIRECTORIES,
+                        "included " + directory,
+                        summary,
+                        ". If its disk has failed, unmount it or rename the directory");
+            }
         }
+    }
+
+    /**
+     * A running node recreates a renamed directory, without {@code record}, and writes to it. Moves those chunk files to the
+     * renamed one, and returns whether {@code directory} is such a directory.
+     */
+    private boolean tryMergeRecreatedDirectory(PathRecord record, Path directory) {
+        List<Path> added = diskDirectories.stream()
+                .filter(other -> !record.listDiskDirectories().contains(other))
+                .toList();
+        return record.filterDirectoriesWithCopy(List.of(directory)).isEmpty()
+                && record.filterDirectoriesWithCopy(added).stream()
+                        .anyMatch(renamed -> DiskDirectories.tryMoveSegments(directory, renamed));
     }
 
     private static ConfigException createRefusal(Setting<?> setting, String change, LogSummary log, String advice) {

@@ -4,6 +4,7 @@ import static io.spongepool.core.common.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spongepool.core.api.Callback;
+import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.port.Network;
@@ -29,6 +30,34 @@ class HiddenFaultTest {
         cluster.queue.runFor(5 * SECOND);
         corruptCopies(holder);
         assertSafeAfterHealthCheck(crashedIndex);
+    }
+
+    /** The holder acts like release 0.2.0: it verifies nothing, and returns a negative mark as it is. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 3, 4})
+    void ownerVerifiesCopiesOnHolderThatDoesNot(int crashedIndex) {
+        cluster.writeFile();
+        cluster.queue.runFor(5 * SECOND);
+        corruptCopies(holder);
+        SimulatedNode checkingNode = cluster.owner;
+        cluster.network.interceptor = (receiver, message, delivery) -> {
+            if (receiver == holder
+                    && message instanceof PeerMessage.HealthRequest request
+                    && request.sequenceMark() < Reconciliation.NO_MARK) {
+                PeerMessage reply = new PeerMessage.HealthReply(
+                        request.requestId(),
+                        holder.getStatus().summary().load(),
+                        new Reconciliation(0, request.sequenceMark(), 0, 0),
+                        new HeldChunks(List.of(new HeldChunks.LeaseOwner(0, "")), 0));
+                checkingNode.execute(core -> core.getPeerListener().onMessage(holder.info, reply));
+            } else {
+                delivery.run();
+            }
+        };
+        assertThat(cluster.waitUntilHealthy(checkingNode, 60)).isEmpty();
+        cluster.killNode(cluster.nodes.get(crashedIndex));
+        cluster.readFile();
+        assertThat(cluster.failures).isEmpty();
     }
 
     @Test

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The members are those that any tracker lists or remembers, and the owners of any member's held chunks.
- *   <li>Each member verifies the copies that it stores, unless it has done so recently.
+ *   <li>Each member verifies the copies that it stores, unless it has done so recently. If a holder's release cannot, the
+ *       owners fetch and verify them.
  *   <li>The proof starts when all members have answered or timed out, and again whenever one restarts or falls silent.
  *   <li>Each member compares its chunks with its holders' inventories, fetches a payload from each holder, and confirms
  *       that nothing is missing.
@@ -82,7 +83,8 @@ final class HealthCheck {
             return new HealthVerdict(viewFailure);
         }
         updateMembers(currentView);
-        List<String> obstacles = listTransitions();
+        boolean fetchRequired = members.values().stream().anyMatch(MemberEvidence::holdsUnverifiedChunks);
+        List<String> obstacles = listTransitions(fetchRequired);
         if (!stable || !obstacles.isEmpty()) {
             startNanos = context.getNanos();
         }
@@ -100,7 +102,7 @@ final class HealthCheck {
             }
             obstacles = listPendingMembers();
         }
-        members.values().forEach(member -> member.sendRequest(requests, getRoundStartNanos()));
+        members.values().forEach(member -> member.sendRequest(requests, getRoundStartNanos(), fetchRequired));
         for (MemberEvidence member : members.values()) {
             progressCount += member.updateProgress() ? 1 : 0;
         }
@@ -166,14 +168,14 @@ final class HealthCheck {
     }
 
     /** Lists the conditions under which a holder's inventory may still shrink without a fault. */
-    private List<String> listTransitions() {
+    private List<String> listTransitions(boolean fetchRequired) {
         List<String> obstacles = new ArrayList<>();
         if (getOrCreateMember(context.self.address()).getSummary() == null) {
             obstacles.add("No tracker lists this node");
         }
         for (MemberEvidence member : members.values()) {
             PeerMessage.HealthReply answer = member.getAnswer();
-            if (member.isAwaitingAnswer()) {
+            if (member.isAwaitingAnswer() || (fetchRequired && member.isAwaitingFetch())) {
                 obstacles.add("Asking " + member.getAddress());
 
             } else if (answer != null && answer.held().unverifiedCount() > 0) {

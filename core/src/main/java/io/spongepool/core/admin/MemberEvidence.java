@@ -19,6 +19,8 @@ final class MemberEvidence {
     private boolean requesting;
     private boolean requestFailed;
     private boolean verificationStarted;
+    private boolean verifying;
+    private boolean fetchStarted;
     private long sequenceMark = Reconciliation.NO_MARK;
     private long markRequestNanos = Durations.NEVER;
     private @Nullable NodeSummary summary;
@@ -59,6 +61,19 @@ final class MemberEvidence {
     /** Returns when the check last saw the member start a new process, or stop answering or reporting. */
     long getChangeNanos() {
         return changeNanos;
+    }
+
+    /** Returns whether the member holds chunks and its release does not verify them, so that their owners must. */
+    boolean holdsUnverifiedChunks() {
+        PeerMessage.HealthReply recentAnswer = getAnswer();
+        return recentAnswer == null
+                ? requestFailed && answersProbes() && summary != null && ReportedObstacles.holdsChunks(summary)
+                : !verifying && !recentAnswer.held().owners().isEmpty();
+    }
+
+    /** Returns whether the member could fetch its copies from such holders, and has not been told to. */
+    boolean isAwaitingFetch() {
+        return getAnswer() != null && verifying && !fetchStarted;
     }
 
     boolean answersProbes() {
@@ -122,7 +137,7 @@ final class MemberEvidence {
     }
 
     /** Asks the member, unless a request is in flight. A mark from before {@code startNanos} is replaced. */
-    void sendRequest(RequestTable requests, long startNanos) {
+    void sendRequest(RequestTable requests, long startNanos, boolean fetchRequired) {
         if (getAnswer() == null) {
             sendProbe(requests);
         }
@@ -131,7 +146,7 @@ final class MemberEvidence {
         }
         requesting = true;
         long requestNanos = context.getNanos();
-        long requestedMark = selectMark(startNanos);
+        long requestedMark = fetchRequired && isAwaitingFetch() ? Reconciliation.FETCH_MARK : selectMark(startNanos);
         requests.sendToSeed(address, id -> new PeerMessage.HealthRequest(id, requestedMark), reply -> {
             requesting = false;
             if (answer != null && reply == null) {
@@ -141,10 +156,14 @@ final class MemberEvidence {
             answerRequestNanos = requestNanos;
             requestFailed = answer == null;
             if (answer != null) {
-                verificationStarted = true;
                 sequenceMark = answer.reconciliation().sequenceMark();
                 markRequestNanos = sequenceMark == requestedMark ? markRequestNanos : requestNanos;
                 recordIncarnation(answer.load().incarnation());
+                if (requestedMark < Reconciliation.NO_MARK) {
+                    verifying = answer.reconciliation().isFromVerifyingNode();
+                    verificationStarted = true;
+                    fetchStarted = requestedMark == Reconciliation.FETCH_MARK;
+                }
             }
         });
     }
@@ -177,6 +196,9 @@ final class MemberEvidence {
     private void recordIncarnation(long value) {
         if (value != incarnation) {
             incarnation = value;
+            // The new process may be of another release, and has not finished a fetch of the previous one.
+            verificationStarted = verificationStarted && verifying;
+            fetchStarted = false;
             changeNanos = context.getNanos();
         }
     }

@@ -1,5 +1,6 @@
 package io.spongepool.core.disk;
 
+import io.spongepool.core.api.Callback;
 import io.spongepool.core.port.SegmentFiles.Range;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -39,6 +40,7 @@ final class SegmentLocator {
     }
 
     void finishRestore() {
+        context.volumes.forEach(volume -> volume.files.setRemovalListener(() -> findRemovedSegments(volume)));
         List<Segment> missingSegments = context.segmentsById.values().stream()
                 .filter(segment -> !segment.located)
                 .toList();
@@ -91,6 +93,19 @@ final class SegmentLocator {
         } else {
             read.run();
         }
+    }
+
+    /** The directory stays attached, so that the chunks can be moved while their file is still open. */
+    private void findRemovedSegments(Volume volume) {
+        List<Segment> expectedSegments = listExpectedSegments(volume);
+        volume.files.listSegments(Callback.of(
+                lengthsById -> applyListing(
+                        volume,
+                        lengthsById,
+                        expectedSegments.stream()
+                                .filter(segment -> segment.located)
+                                .toList()),
+                volume::recordFailure));
     }
 
     private boolean isAwaited(Segment segment) {

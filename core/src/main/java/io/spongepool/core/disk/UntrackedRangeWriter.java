@@ -13,6 +13,7 @@ import java.util.Map;
 final class UntrackedRangeWriter {
     private final DiskContext context;
     private final Volume volume;
+    private final RefusedRangeRetainer retainer;
     /** The queued segments, and the bytes of each that count as unwritten. */
     private final Map<Segment, Integer> countedBytesBySegment = new LinkedHashMap<>();
 
@@ -21,10 +22,12 @@ final class UntrackedRangeWriter {
     UntrackedRangeWriter(DiskContext context, Volume volume) {
         this.context = context;
         this.volume = volume;
+        retainer = new RefusedRangeRetainer(context, volume);
     }
 
-    /** With {@code counted}, the ranges count as unwritten bytes until they are confirmed. */
+    /** With {@code counted}, the ranges count as unwritten bytes until they are confirmed. Refused ones are retained. */
     void queueAllSegments(boolean counted) {
+        retainer.addRefusedSegments();
         for (Segment segment : context.segmentsById.values()) {
             int bytes = counted ? segment.untrackedRanges.getByteCount() : 0;
             if (needsWriteBack(segment) && countedBytesBySegment.putIfAbsent(segment, bytes) == null) {

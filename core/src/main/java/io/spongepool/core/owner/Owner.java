@@ -32,6 +32,7 @@ import io.spongepool.core.owner.read.RangeDecoder;
 import io.spongepool.core.owner.read.RangeFetcher;
 import io.spongepool.core.owner.read.ReadCache;
 import io.spongepool.core.owner.read.Rebuilder;
+import io.spongepool.core.owner.read.RemoteCopyScrubber;
 import io.spongepool.core.owner.read.StoredRange;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
@@ -72,6 +73,7 @@ public final class Owner {
     private final PayloadProber prober;
     private final RedundancyMonitor redundancy;
     private final LocalMemberScrubber scrubber;
+    private final RemoteCopyScrubber remoteScrubber;
     private final Mover mover;
     private final CapacitySweep sweep;
     private final StagingFlusher flusher;
@@ -135,6 +137,7 @@ public final class Owner {
         ChunkVerifier verifier = new ChunkVerifier(context, identity);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, verifier);
         scrubber = new LocalMemberScrubber(context, sessions, ledger, rebuilder);
+        remoteScrubber = new RemoteCopyScrubber(context, requests, holders, rebuilder);
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder, verifier);
         RangeDecoder decoder = new RangeDecoder(context, identity, fetcher, this::onRangeRead);
         Restager restager = new Restager(context, ledger, decoder, flusher::onStaged);
@@ -246,6 +249,10 @@ public final class Owner {
 
     public LocalMemberScrubber getScrubber() {
         return scrubber;
+    }
+
+    public RemoteCopyScrubber getRemoteScrubber() {
+        return remoteScrubber;
     }
 
     public void updateGauges() {

@@ -6,6 +6,7 @@ import io.spongepool.core.api.Payload;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,9 @@ public interface SegmentFiles {
     /** Fails if the directory is not the attached one or not writable. It causes no device I/O. */
     void takeSample(Callback<Sample> callback);
 
+    /** {@code listener} runs after a {@link #takeSample} has found that another program has removed a segment file. */
+    default void setRemovalListener(Runnable listener) {}
+
     /** Writes one block of a temporary file to the device. Any error of the device is {@code UNAVAILABLE}. */
     void writeTestBlock(Callback<Boolean> callback);
 
@@ -134,6 +138,17 @@ public interface SegmentFiles {
      */
     default void writeBackExclusively(long segmentId, Range range, Callback<Boolean> callback) {
         writeBack(segmentId, range, callback);
+    }
+
+    /**
+     * Keeps a copy of the cached pages of {@code ranges} that the kernel cannot evict, as far as there is room, and frees
+     * the segment's other copies. Reads and write-backs use the copies, also in the next process.
+     */
+    default void retainRanges(long segmentId, List<Range> ranges) {}
+
+    /** Returns the segments, of any directory, that have copies from {@link #retainRanges}. */
+    default Set<Long> listRetainedSegments() {
+        return Set.of();
     }
 
     /** Submits reads of a range's missing pages, in the order of the calls, and completes when they are cached. */

@@ -33,10 +33,9 @@ record HostIdentity(
         for (String name : List.of(getPeerBindName(config), config.get(Settings.HTTP_BIND))) {
             lookups.validatePreviousResult(Service.ADDRESS, name, HostProbe::isLocalAddress);
         }
-        Set<Integer> adminUserIds = new HashSet<>();
-        for (String user : config.find(Settings.ADMIN_USERS).orElse(List.of())) {
-            lookups.runRequiredQuery(Service.USER, user, () -> String.valueOf(HostProbe.resolveUserId(user)))
-                    .ifPresent(userId -> adminUserIds.add(Integer.valueOf(userId)));
+        // The queries of a restart share one timeout, so the one without which it fails comes first.
+        if (config.find(Settings.NETWORK_BIND).isPresent()) {
+            resolvePeerBindAddress(config);
         }
         String host = config.find(Settings.NODE_HOST).orElse(HostProbe.readHostName());
         InetAddress address = resolveOwnAddress(config, host);
@@ -52,6 +51,11 @@ record HostIdentity(
                         script.get().toString(),
                         () -> HostProbe.runTopologyScript(script.get(), address))
                 : config.find(Settings.RACK_ID);
+        Set<Integer> adminUserIds = new HashSet<>();
+        for (String user : config.find(Settings.ADMIN_USERS).orElse(List.of())) {
+            lookups.runRequiredQuery(Service.USER, user, () -> String.valueOf(HostProbe.resolveUserId(user)))
+                    .ifPresent(userId -> adminUserIds.add(Integer.valueOf(userId)));
+        }
         long linkBytesPerSecond = config.find(Settings.NETWORK_LINK_RATE)
                 .or(() -> HostProbe.readLinkRate(address))
                 .orElse(Settings.CORE_DEFAULTS.getLinkBytesPerSecond());

@@ -57,6 +57,12 @@ public final class HostLookups {
     /** For a required query without a previous result: the third name server, or a script's own timeout of 10 s. */
     private static final int REQUIRED_QUERY_TIMEOUT_SECONDS = 12;
 
+    /** For all queries of a restart together. With 30 s of downtime, it leaves 3 s of the default lease. */
+    private static final long RESTART_TIMEOUT_MILLIS = 11_000;
+
+    /** A script needs longer than a local answer, also once {@link #RESTART_TIMEOUT_MILLIS} is used up. */
+    private static final long MIN_TOPOLOGY_TIMEOUT_MILLIS = 1000;
+
     private static final long RETRY_DELAY_MILLIS = 500;
 
     /** Enough for an answer from /etc/hosts or /etc/passwd. */
@@ -73,6 +79,7 @@ public final class HostLookups {
     private final Map<String, String> results = new ConcurrentHashMap<>();
     private final Set<Service> unresponsiveServices = EnumSet.noneOf(Service.class);
     private boolean fileTouched;
+    private long waitedMillis;
 
     /** Without {@code previousResultsUsed}, every query is treated as at a first start. */
     HostLookups(Path memoryDirectory, boolean previousResultsUsed) {
@@ -191,6 +198,11 @@ public final class HostLookups {
         long timeoutMillis = unresponsiveServices.contains(service)
                 ? LOCAL_ANSWER_TIMEOUT_MILLIS
                 : TimeUnit.SECONDS.toMillis(timeoutSeconds);
+        if (restart) {
+            long minMillis = service == Service.TOPOLOGY ? MIN_TOPOLOGY_TIMEOUT_MILLIS : LOCAL_ANSWER_TIMEOUT_MILLIS;
+            timeoutMillis = Math.min(timeoutMillis, Math.max(minMillis, RESTART_TIMEOUT_MILLIS - waitedMillis));
+        }
+        long startNanos = System.nanoTime();
         ExecutorService executor = ThreadPools.createPool("spongepool-lookup", 1);
         try {
             return executor.submit(query::fetchResult).get(timeoutMillis, TimeUnit.MILLISECONDS);
@@ -206,6 +218,7 @@ public final class HostLookups {
             Thread.currentThread().interrupt();
             throw new ConfigException("The lookup of " + key + " was interrupted", e);
         } finally {
+            waitedMillis += TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             // The interrupt ends a script.
             executor.shutdownNow();
         }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Unless the corrupt file proves otherwise, the copy may lack the latest records. It can then name chunks that were
  * freed. Disk addresses and sequence numbers are never reused, so reads of those fail. Staging slots are reused, so
- * staging is discarded. See journal/kill-after-tmpfs-removal-ends-sessions.md.
+ * staging is discarded, and {@link StagingRestorer} rebuilds it. See journal/kill-after-tmpfs-removal-ends-sessions.md.
  */
 public final class LogRestorer {
     /** Exceeds the number of starts that a copy can have missed, whose sequence numbers must not be used again. */
@@ -109,7 +109,7 @@ public final class LogRestorer {
                 "The metadata log in {} is missing or corrupt; restoring it from {}. {}",
                 directory.getPath(),
                 copy,
-                complete ? "No record is lost" : "Reads of bytes that were still in staging will fail");
+                complete ? "No record is lost" : "Its latest records may be lost");
         for (Path path : paths) {
             LogQuarantine.quarantineFile(path);
         }

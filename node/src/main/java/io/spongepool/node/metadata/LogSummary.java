@@ -3,6 +3,7 @@ package io.spongepool.node.metadata;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.disk.DiskAddress;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.node.os.ProcfsProcessMonitor;
@@ -16,16 +17,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What depends on a stopped node, according to its metadata log. Unlike a replay, this keeps nothing for each chunk. */
+/** What depends on a stopped node, according to its metadata log. Unlike a replay, this keeps nothing for a placed chunk. */
 public final class LogSummary {
     private record Session(SessionDescriptor descriptor, Set<String> holderAddresses) {}
 
     private final Map<Long, Session> sessionsByNumber = new HashMap<>();
     private LogRecord.@Nullable Started snapshotStarted;
     private LogRecord.@Nullable Started started;
+    private final LocalChunkTable stagedChunks = StagedChunk.createTable();
     private long heldChunkCount;
 
     private LogSummary() {}
@@ -38,6 +42,34 @@ public final class LogSummary {
         }
         try (LogFile file = current.get()) {
             return summarizeFile(file);
+        }
+    }
+
+    /** Returns the ids of the disk segments with chunks of running tasks or of other nodes. It keeps an entry for each chunk. */
+    public static Set<Long> readUsedSegmentIds(Path memoryDirectory) throws IOException {
+        LocalChunkTable ownChunks = new LocalChunkTable(location -> location instanceof Location.LocalDisk);
+        Map<LogRecord.CopyFreed, Long> heldAddresses = new HashMap<>();
+        readRecords(memoryDirectory, record -> {
+            ownChunks.addRecord(record);
+            if (record instanceof LogRecord.CopyStored stored) {
+                heldAddresses.put(new LogRecord.CopyFreed(stored.ownerId(), stored.sequence()), stored.address());
+            } else if (record instanceof LogRecord.CopyFreed freed) {
+                heldAddresses.remove(freed);
+            }
+        });
+        Map<SessionDescriptor, Boolean> endedBySession = new HashMap<>();
+        Stream<Long> ownAddresses = ownChunks.listEntries().stream()
+                .filter(entry -> !endedBySession.computeIfAbsent(entry.session(), LogSummary::hasEnded))
+                .map(entry -> ((Location.LocalDisk) entry.state().location()).address());
+        return Stream.concat(ownAddresses, heldAddresses.values().stream())
+                .map(address -> DiskAddress.decode(address).segmentId())
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Decodes a log that {@link #read} has summarized. */
+    private static void readRecords(Path memoryDirectory, Consumer<LogRecord> consumer) throws IOException {
+        try (LogFile file = openCurrentFile(memoryDirectory).orElseThrow()) {
+            new RecordDecoder(file.path, file.getRecords()).decodeRecords(consumer);
         }
     }
 
@@ -111,7 +143,12 @@ public final class LogSummary {
                 .collect(Collectors.toSet());
     }
 
+    Map<StagedChunk, Integer> listStagedLengths() {
+        return StagedChunk.listLengths(stagedChunks);
+    }
+
     private void addRecord(LogRecord record) {
+        stagedChunks.addRecord(record);
         if (record instanceof LogRecord.FileUpdated updated) {
             addHolders(updated.sessionNumber(), updated.chunks());
         } else if (record instanceof LogRecord.StripeCommitted committed) {

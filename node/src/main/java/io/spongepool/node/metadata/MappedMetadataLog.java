@@ -47,6 +47,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private @Nullable RecordEncoder encoder;
     private @Nullable LogCopier copier;
     private volatile LogRecord.@Nullable Started started;
+    private volatile LocalChunkTable stagedChunks = StagedChunk.createTable();
     private GarbageCounter garbage = new GarbageCounter();
     private long compactionLength;
     private long growthRetryNanos = System.nanoTime();
@@ -111,6 +112,11 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         return requireNonNull(started, "no snapshot was written");
     }
 
+    /** A chunk leaves the table with the record that frees its slot. Thread-safe. */
+    LocalChunkTable getStagedChunks() {
+        return stagedChunks;
+    }
+
     /** Throws with a {@link CorruptLogException} as the cause if a record cannot be decoded or applied. */
     @Override
     public void replay(Consumer<LogRecord> consumer) {
@@ -137,6 +143,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         } catch (IOException e) {
             throw createOverflowException(e);
         }
+        stagedChunks.addRecord(record);
         if (copier != null) {
             copier.onAppend(active);
         }
@@ -160,10 +167,12 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         LogFile target = standby;
         RecordEncoder newEncoder = new RecordEncoder(List.of());
         GarbageCounter newGarbage = new GarbageCounter();
+        LocalChunkTable newStagedChunks = StagedChunk.createTable();
         target.markStandby();
         snapshot.accept(record -> {
             ByteBuffer bytes = newEncoder.encodeRecord(record);
             newGarbage.countRecord(record, bytes.remaining());
+            newStagedChunks.addRecord(record);
             if (record instanceof LogRecord.Started latest) {
                 started = latest;
             }
@@ -182,6 +191,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         active = target;
         encoder = newEncoder;
         garbage = newGarbage;
+        stagedChunks = newStagedChunks;
         planNextCompaction();
     }
 

@@ -16,8 +16,9 @@ import java.util.stream.Stream;
  *
  * @param deviceNumber {@code major:minor}. Unlike {@code st_dev}, it is the same for all subvolumes of a btrfs
  * @param source has one character for each byte
+ * @param root the directory of the file system that is mounted, as the file writes it. It is "/" except for a bind mount or a subvolume
  */
-public record Mount(Path mountPoint, String deviceNumber, String type, String source) {
+public record Mount(Path mountPoint, String deviceNumber, String type, String source, String root) {
     private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
     public static List<Mount> listMounts() throws IOException {
@@ -33,7 +34,7 @@ public record Mount(Path mountPoint, String deviceNumber, String type, String so
                 .filter(mount -> realPath.startsWith(mount.mountPoint()))
                 .reduce((earlier, later) -> later.mountPoint().startsWith(earlier.mountPoint()) ? later : earlier)
                 // The root of a chroot is not listed.
-                .orElse(new Mount(Path.of("/"), "0:0", "", ""));
+                .orElse(new Mount(Path.of("/"), "0:0", "", "", "/"));
     }
 
     /** Returns a name that is equal for all mounts that share their free space. */
@@ -60,7 +61,8 @@ public record Mount(Path mountPoint, String deviceNumber, String type, String so
                 decodePath(unescapeField(fields.get(4))),
                 fields.get(2),
                 fields.get(separatorIndex + 1),
-                unescapeField(fields.get(separatorIndex + 2)));
+                unescapeField(fields.get(separatorIndex + 2)),
+                fields.get(3));
     }
 
     /** Returns the absolute path with these bytes. {@code Path.of(String)} rejects what the locale cannot encode. */

@@ -37,6 +37,15 @@ public final class Directories {
         }
     }
 
+    /** Creates {@code directory}, but not its parent. Returns whether it exists, is no link and belongs to this user. */
+    public static boolean tryCreateOwnDirectory(Path directory) {
+        try {
+            return directory.toFile().mkdir() || FileModes.isOwnDirectory(directory);
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /**
      * Throws if a part of {@code path} is in a directory that all may write, such as /dev/shm, and belongs to a user
      * other than this process's and root. That user can replace everything below it.

@@ -106,6 +106,21 @@ class HostLookupsTest {
         answer.complete("200");
     }
 
+    /** Each service alone would have 7 or 12 s. */
+    @Test
+    void blockedQueriesShareOneTimeoutAfterUpgrade() throws IOException {
+        runFirstStart();
+        Files.delete(directory.resolve("lookups"));
+        HostLookups lookups = createLookups();
+        CompletableFuture<String> answer = new CompletableFuture<>();
+        long startNanos = System.nanoTime();
+        for (Service service : Service.values()) {
+            assertThat(lookups.runRequiredQuery(service, "name", answer::join)).isEmpty();
+        }
+        assertThat(System.nanoTime() - startNanos).isLessThan(TimeUnit.SECONDS.toNanos(18));
+        answer.complete("");
+    }
+
     /** The file is missing after an upgrade, and a failed write can leave none. */
     @ParameterizedTest
     @ValueSource(strings = {"", "{", "{\"formatVersion\":2,\"entries\":{}}"})

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is restarted with other paths in its configuration, or without the disk that has its overflow files. */
@@ -188,16 +189,92 @@ class ChangedPathTest {
     void refusesOtherMemoryDirectoryAtUpgrade() throws IOException {
         try (SpillSession session = Tasks.openSession(node)) {
             SpillFile file = writeFile(session, 1, FILE_BYTES);
-            node.kill();
-            Files.delete(node.getMemoryDirectory().resolve("paths"));
-            Files.deleteIfExists(node.getDiskDirectory().resolve("paths"));
-            Files.delete(Path.of(node.getSocket() + ".paths"));
+            killWithoutRecords();
             changePaths("memory.directory");
             assertThatIOException().isThrownBy(node::start).withMessageContaining("memory.directory was");
             Files.writeString(node.getConfigFile(), initialConfig);
             node.start();
             verifyFile(file, 1, FILE_BYTES);
         }
+    }
+
+    /** {@code suffix} is appended to the value of {@code key}. */
+    @ParameterizedTest
+    @CsvSource({"disk.directories, 2", "node.socket, 2/node.sock", "memory.directory, /other/directory"})
+    void refusesOtherPathAtUpgrade(String key, String suffix) throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            killWithoutRecords();
+            Files.writeString(node.getConfigFile(), initialConfig.replaceFirst("(?m)^" + key + "=.*", "$0" + suffix));
+            assertThatIOException().isThrownBy(node::start).withMessageContaining(key);
+            Files.writeString(node.getConfigFile(), initialConfig);
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    @Test
+    void startsWithoutDeadDiskAtUpgradeOnceConfirmed() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            killWithoutRecords();
+            changePaths("disk.directories");
+            Path confirmationFile = node.getMemoryDirectory().resolve("confirm-paths");
+            assertThatIOException().isThrownBy(node::start).withMessageContaining("confirm-paths");
+            Files.createFile(confirmationFile);
+            node.start();
+            verifyFile(writeFile(session, 2, FILE_BYTES), 2, FILE_BYTES);
+            assertThat(confirmationFile).doesNotExist();
+        }
+    }
+
+    @Test
+    void refusesMemoryDirectoryThatWasRenamedUnderRunningNode() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            writeFile(session, 1, FILE_BYTES);
+            Files.move(node.getMemoryDirectory(), Path.of(node.getMemoryDirectory() + "2"));
+            await().atMost(Tasks.TIMEOUT)
+                    .until(() -> Files.exists(node.getMemoryDirectory().resolve("paths")));
+            SpillFile file = writeFile(session, 2, FILE_BYTES);
+            for (int attempt = 0; attempt < 2; attempt++) {
+                node.stop();
+                changePaths("memory.directory");
+                assertThatIOException().isThrownBy(node::start).withMessageContaining("memory.directory was");
+                Files.writeString(node.getConfigFile(), initialConfig);
+                node.start();
+            }
+            verifyFile(file, 2, FILE_BYTES);
+        }
+    }
+
+    @Test
+    void acceptsDiskDirectoryThatWasRenamedUnderRunningNode() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT)
+                    .until(() -> node.getMetric("STAGING_BYTES") == 0
+                            && Files.exists(node.getDiskDirectory().resolve("paths")));
+            Files.move(node.getDiskDirectory(), Path.of(node.getDiskDirectory() + "2"));
+            await().atMost(Tasks.TIMEOUT)
+                    .until(() -> Files.exists(node.getDiskDirectory().resolve("node.lock")));
+            SpillFile laterFile = writeFile(session, 2, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            node.stop();
+            changePaths("disk.directories");
+            node.start();
+            verifyFile(laterFile, 2, FILE_BYTES);
+            verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    /** Leaves what release 0.2.0 does. */
+    private void killWithoutRecords() throws IOException {
+        node.kill();
+        Files.delete(node.getMemoryDirectory().resolve("paths"));
+        Files.deleteIfExists(node.getDiskDirectory().resolve("paths"));
+        Files.delete(Path.of(node.getSocket() + ".paths"));
     }
 
     private void moveToOverflowFiles(String namePrefix) throws IOException {

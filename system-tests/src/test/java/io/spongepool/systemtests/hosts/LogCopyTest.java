@@ -14,6 +14,7 @@ import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The metadata log is removed or damaged while its node is down. */
 class LogCopyTest {
@@ -37,11 +40,13 @@ class LogCopyTest {
 
     private LocalCluster cluster;
     private LocalNode node;
+    private Path copyParent;
 
     @BeforeEach
     void startNode() throws IOException {
         cluster = LocalCluster.builder(directory).nodeCount(1).start();
         node = cluster.getNode(0);
+        copyParent = node.getDiskDirectory();
     }
 
     @AfterEach
@@ -60,6 +65,17 @@ class LogCopyTest {
             verifyFile(file, 1, FILE_BYTES);
             verifyFile(writeFile(session, 2, FILE_BYTES), 2, FILE_BYTES);
         }
+    }
+
+    @Test
+    void keepsSessionsOfNodeWithoutDisks() throws IOException {
+        cluster.close();
+        cluster = LocalCluster.builder(directory)
+                .setting(0, "disk.directories", "")
+                .start();
+        node = cluster.getNode(0);
+        copyParent = Path.of(node.getSocket() + ".log-copy");
+        keepsPlacedChunksAfterRemovalOfMemoryDirectory();
     }
 
     @Test
@@ -115,12 +131,7 @@ class LogCopyTest {
                 writeRange(output, 2, 10_000, FILE_BYTES);
             }
             SpillFile unknown = writeFile(session, 3, FILE_BYTES);
-            killWithCurrentCopy();
-            for (Path copy : listCopies()) {
-                Files.write(copy, outdatedCopy);
-            }
-            Files.delete(findActiveFile());
-            node.start();
+            restartWithCopy(outdatedCopy);
 
             verifyFile(placed, 1, FILE_BYTES);
             assertThatIOException()
@@ -130,6 +141,63 @@ class LogCopyTest {
                     .isThrownBy(() -> verifyFile(unknown, 3, FILE_BYTES))
                     .isInstanceOf(DataUnavailableException.class);
         }
+    }
+
+    @Test
+    void failsAppendsAfterBytesThatOutdatedCopyLacks() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillOutputStream output = session.createFile().openOutputStream();
+            writeRange(output, 1, 0, 10_000);
+            output.sync();
+            killWithCurrentCopy();
+            byte[] outdatedCopy = Files.readAllBytes(findActiveFile());
+            node.start();
+            writeRange(output, 1, 10_000, 20_000);
+            output.sync();
+            restartWithCopy(outdatedCopy);
+
+            writeRange(output, 1, 20_000, 30_000);
+            assertThatIOException().isThrownBy(output::sync).isInstanceOf(DataUnavailableException.class);
+            assertThatIOException().isThrownBy(output::close).isInstanceOf(DataUnavailableException.class);
+        }
+    }
+
+    /** The second copy extends the first. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "segment-0"})
+    void keepsStagedBytesAfterRemoval(String name) throws IOException {
+        Path copyDirectory = node.getDiskDirectory().resolve("staging-copies");
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillFile file = session.createFile();
+            try (SpillOutputStream output = file.openOutputStream()) {
+                for (int length : List.of(100_000, 200_000)) {
+                    writeRange(output, 1, length - 100_000, length);
+                    output.sync();
+                    await().atMost(Tasks.TIMEOUT).until(() -> sumFileLengths(copyDirectory) >= length);
+                }
+                killWithCurrentCopy();
+                Commands.runCommand("rm", "-r", node.getMemoryDirectory().resolve(name));
+                node.start();
+            }
+            verifyFile(file, 1, 200_000);
+            await().atMost(Tasks.TIMEOUT).until(() -> Files.notExists(copyDirectory));
+        }
+    }
+
+    private static long sumFileLengths(Path parent) {
+        return Stream.ofNullable(parent.toFile().listFiles())
+                .flatMap(Stream::of)
+                .mapToLong(File::length)
+                .sum();
+    }
+
+    private void restartWithCopy(byte[] content) throws IOException {
+        killWithCurrentCopy();
+        for (Path copy : listCopies()) {
+            Files.write(copy, content);
+        }
+        Files.delete(findActiveFile());
+        node.start();
     }
 
     private void killWithCurrentCopy() throws IOException {
@@ -148,7 +216,7 @@ class LogCopyTest {
     }
 
     private List<Path> listCopies() throws IOException {
-        try (Stream<Path> files = Files.list(node.getDiskDirectory())) {
+        try (Stream<Path> files = Files.list(copyParent)) {
             return files.filter(file -> file.getFileName().toString().startsWith("metadata-copy-"))
                     .toList();
         }

@@ -3,9 +3,13 @@ package io.spongepool.node.storage.disk;
 import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.port.SegmentFiles;
 import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryInUseException;
+import io.spongepool.node.storage.DiskQueries;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +28,7 @@ public final class DiskDirectories implements AutoCloseable {
     private static final long MAX_DESCRIPTOR_COUNT = 4096;
 
     private final List<NativeSegmentFiles> directories = new ArrayList<>();
+    private final RetainedSegments retainedSegments;
 
     /** Throws if a directory is listed twice or another node uses it. An unusable one is reported by the store. */
     public DiskDirectories(
@@ -36,6 +41,10 @@ public final class DiskDirectories implements AutoCloseable {
         if (paths.size() > MAX_DIRECTORY_COUNT) {
             throw new IllegalArgumentException(
                     paths.size() + " disk directories exceed the limit of " + MAX_DIRECTORY_COUNT);
+        }
+        retainedSegments = markers.retainedSegments;
+        for (long segmentId : paths.isEmpty() ? retainedSegments.listIds() : Set.<Long>of()) {
+            retainedSegments.removeOtherRanges(segmentId, List.of());
         }
         long descriptorCount = Math.min(MAX_DESCRIPTOR_COUNT, NativeFile.getDescriptorLimit() / 4);
         for (Path path : paths) {
@@ -60,6 +69,23 @@ public final class DiskDirectories implements AutoCloseable {
         }
     }
 
+    /** Lists the segments in {@code path} without changing it. It blocks, and throws if the disk is not mounted. */
+    public static Set<Long> listSegmentIds(Path path, MountGuard mountGuard) throws IOException {
+        return new DiskDirectory(path, mountGuard).listSegments().keySet();
+    }
+
+    /** Renames all segments of {@code source} into {@code target}. Returns false if that is on another file system, or fails. */
+    public static boolean tryMoveSegments(Path source, Path target) {
+        return !DiskQueries.queryPaths(List.of(source), unused -> {
+                    for (long id : Directories.listFileNumbers(source, DiskDirectory.FILE_PREFIX)) {
+                        String name = DiskDirectory.FILE_PREFIX + id;
+                        Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+                    }
+                    return List.of(source);
+                })
+                .isEmpty();
+    }
+
     public List<SegmentFiles> getFiles() {
         return List.copyOf(directories);
     }
@@ -73,6 +99,7 @@ public final class DiskDirectories implements AutoCloseable {
     @Override
     public void close() {
         directories.forEach(NativeSegmentFiles::close);
+        retainedSegments.closeFiles();
     }
 
     private void checkExclusiveUse() throws IOException {

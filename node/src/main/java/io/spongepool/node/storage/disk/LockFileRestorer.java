@@ -5,6 +5,7 @@ import io.spongepool.node.storage.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,6 +70,16 @@ final class LockFileRestorer {
         if (System.nanoTime() - watchEndNanos < 0 && forgetMissingSegments()) {
             lock.close();
         }
+    }
+
+    /** Returns the segments that another program has removed. It reads only the directory, and no inode. */
+    Set<Long> listMissingSegments() throws IOException {
+        Set<Long> missingIds = new HashSet<>(segmentIds);
+        if (!missingIds.isEmpty()) {
+            Directories.listFileNumbers(directory, DiskDirectory.FILE_PREFIX).forEach(missingIds::remove);
+            missingIds.retainAll(segmentIds);
+        }
+        return missingIds;
     }
 
     /** Returns whether any was missing. */

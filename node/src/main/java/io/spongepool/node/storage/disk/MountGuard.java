@@ -3,6 +3,7 @@ package io.spongepool.node.storage.disk;
 import io.spongepool.node.os.ConfiguredMounts;
 import io.spongepool.node.os.Mount;
 import io.spongepool.node.os.SymbolicLinks;
+import io.spongepool.node.storage.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,11 @@ import java.util.function.Predicate;
 
 /** Keeps spills off the file system below the mount point of a disk that is not mounted. Thread-safe. */
 public final class MountGuard {
+    /** What is mounted: the {@link Mount#deviceNumber} and the {@link Mount#root}. */
+    public record Origin(String deviceNumber, String root) {}
+
     private final Map<Path, Path> mountPointsByDirectory = new ConcurrentHashMap<>();
+    private final Map<Path, Origin> originsByDirectory = new ConcurrentHashMap<>();
     private final String remedy;
     private final Path fstab;
     private final List<Path> unitDirectories;
@@ -35,6 +40,11 @@ public final class MountGuard {
     /** Returns the mount point on which each directory was last seen, without the root file system. */
     public Map<Path, Path> getMountPoints() {
         return Map.copyOf(mountPointsByDirectory);
+    }
+
+    /** Returns a live view of what was last mounted on each of {@link #getMountPoints}, by directory. */
+    public Map<Path, Origin> getOrigins() {
+        return originsByDirectory;
     }
 
     /** Returns the mount of {@code directory}, which need not exist. Throws if a deeper one is expected. */
@@ -64,9 +74,28 @@ public final class MountGuard {
         }
         checkMountPoint(realPath, mount, mountPointsByDirectory.getOrDefault(directory, mount.mountPoint()), remedy);
         if (mount.mountPoint().getNameCount() > 0) {
+            checkOrigin(directory, mount);
             mountPointsByDirectory.put(directory, mount.mountPoint());
         }
         return mount;
+    }
+
+    /**
+     * While a disk is not mounted, a container's runtime binds an empty directory of the file system below its mount point.
+     * That has another device and another root. A replaced disk has the same root, and a moved directory has its lock file.
+     */
+    private void checkOrigin(Path directory, Mount mount) throws IOException {
+        Origin origin = new Origin(mount.deviceNumber(), mount.root());
+        Origin previous = originsByDirectory.getOrDefault(directory, origin);
+        if (!origin.deviceNumber().equals(previous.deviceNumber())
+                && !origin.root().equals(previous.root())
+                && !origin.root().equals("/")
+                && !DirectoryLock.hasLockFile(directory)) {
+            throw new IOException(mount.mountPoint() + " is now a bind mount of " + origin.root() + " on device "
+                    + origin.deviceNumber() + ", and was on device " + previous.deviceNumber()
+                    + "; mount that disk and restart the container, or " + remedy);
+        }
+        originsByDirectory.put(directory, origin);
     }
 
     private static void checkMountPoint(Path realPath, Mount actual, Path expected, String advice) throws IOException {

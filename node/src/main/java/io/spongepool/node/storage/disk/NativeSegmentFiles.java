@@ -17,6 +17,7 @@ import io.spongepool.node.storage.ThreadPools;
 import io.spongepool.node.storage.disk.DescriptorCache.Handle;
 import io.spongepool.node.storage.disk.DescriptorCache.Mode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -67,7 +69,9 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
 
     private final CompletableFuture<Boolean> initialTest;
     private final DescriptorCache descriptors;
+    private final SegmentRemovalDetector removalDetector;
     private final WriteBackMarkers markers;
+    private final RetainedSegments retainedSegments;
     private final ByteBufAllocator allocator;
     private final Executor core;
     private final List<ExecutorService> pools = new ArrayList<>();
@@ -78,6 +82,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     private final Executor droppers = createPool("cache-drop", 2);
     private final Executor releasers = createPool("disk-release", RELEASE_THREAD_COUNT);
     // One thread for each step keeps the calls in order.
+    private final Executor retainer = createPool("disk-retain", 1);
     private final Executor writeSubmitter = createPool("disk-write", 1);
     private final Executor writeWaiter = createPool("disk-write-wait", 1);
     private final Executor readSubmitter = createPool("disk-read", 1);
@@ -85,6 +90,9 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
 
     private @Nullable InitialState initialState;
     private @Nullable ReadBatch readBatch;
+    private volatile Runnable removalListener = () -> {};
+    /** Only the thread of {@link #checker} uses it. */
+    private boolean listed;
     /** False until a test write has shown it. */
     private volatile boolean rangeSyncWorks;
 
@@ -96,13 +104,15 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
             ByteBufAllocator allocator,
             Executor core) {
         this.directory = directory;
+        removalDetector = new SegmentRemovalDetector(directory);
         this.markers = markers;
+        retainedSegments = markers.retainedSegments;
         this.allocator = allocator;
         this.core = core;
         descriptors = new DescriptorCache(directory::getSegmentPath, maxDescriptorCount);
         realPath = startInitialCall(() -> Directories.resolveRealPath(directory.path));
         // The chunks of a disk that is read-only, frozen or full are still readable.
-        initialListing = startInitialCall(directory::listSegments);
+        initialListing = startInitialCall(this::listDirectory);
         initialAttachment = startInitialCall(this::attachDirectory);
         initialTest = startInitialCall(() -> initialAttachment.isCompletedExceptionally() || writeTestPage());
     }
@@ -150,7 +160,7 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
 
     @Override
     public void listSegments(Callback<Map<Long, Integer>> callback) {
-        startCall(checker, directory::listSegments, callback);
+        startCall(checker, this::listDirectory, callback);
     }
 
     @Override
@@ -165,7 +175,21 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
 
     @Override
     public void takeSample(Callback<Sample> callback) {
-        startCall(checker, directory::takeSample, callback);
+        startCall(
+                checker,
+                () -> {
+                    Sample sample = directory.takeSample();
+                    if (removalDetector.detectRemoval()) {
+                        core.execute(removalListener);
+                    }
+                    return sample;
+                },
+                callback);
+    }
+
+    @Override
+    public void setRemovalListener(Runnable listener) {
+        removalListener = listener;
     }
 
     @Override
@@ -226,14 +250,19 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     @Override
     public void seal(long segmentId) {
         startHint(writers, () -> {
-            descriptors.closeSegment(segmentId);
+            // The descriptor of a removed file is the last way to its chunks.
+            if (Files.exists(directory.getSegmentPath(segmentId))) {
+                descriptors.closeSegment(segmentId);
+            }
             return createAction(segmentId, Mode.READ, file -> {}).run();
         });
     }
 
     @Override
     public void read(long segmentId, Range range, Callback<Payload> callback) {
-        if (range.length() > 0 && range.length() <= MAX_INLINE_READ_BYTES) {
+        if (range.length() > 0
+                && range.length() <= MAX_INLINE_READ_BYTES
+                && !retainedSegments.containsSegment(segmentId)) {
             ByteBuf buffer =
                     allocator.directBuffer(range.length(), range.length()).writerIndex(range.length());
             if (descriptors.tryReadRange(segmentId, range.offset(), range.length(), buffer.memoryAddress())) {
@@ -242,17 +271,17 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
             }
             buffer.release();
         }
-        Call<Payload> call = createCall(segmentId, Mode.READ, file -> {
+        Call<Payload> call = () -> {
             ByteBuf buffer =
                     allocator.directBuffer(range.length(), range.length()).writerIndex(range.length());
             try {
-                file.readFully(buffer.nioBuffer(), range.offset());
+                readRange(segmentId, range, buffer.nioBuffer());
             } catch (IOException e) {
                 buffer.release();
                 throw e;
             }
             return new BufferPayload(buffer);
-        });
+        };
         Supplier<Runnable> read = () -> runCall(call, callback);
         if (readBatch == null || !readBatch.tryAddRead(read, range.length())) {
             ReadBatch batch = new ReadBatch(core);
@@ -273,6 +302,29 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     @Override
     public void writeBackExclusively(long segmentId, Range range, Callback<Boolean> callback) {
         startTransfer(writeSubmitter, () -> true, writeWaiter, () -> waitForWrite(segmentId, range), callback);
+    }
+
+    @Override
+    public void retainRanges(long segmentId, List<Range> ranges) {
+        retainer.execute(() -> {
+            try {
+                retainedSegments.removeOtherRanges(segmentId, ranges);
+                for (Range range : ranges) {
+                    createAction(segmentId, Mode.READ, file -> retainedSegments.addCachedBlocks(segmentId, file, range))
+                            .run();
+                }
+            } catch (IOException e) {
+                LOG.warn(
+                        "Cannot copy the refused pages of {}: {}",
+                        directory.getSegmentPath(segmentId),
+                        describeError(e));
+            }
+        });
+    }
+
+    @Override
+    public Set<Long> listRetainedSegments() {
+        return retainedSegments.listIds();
     }
 
     @Override
@@ -360,6 +412,24 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
         closeFiles();
     }
 
+    private Map<Long, Integer> listDirectory() throws IOException {
+        Map<Long, Integer> lengthsById = directory.listSegments();
+        if (!listed) {
+            listed = true;
+            markers.addInheritedSegments(lengthsById.keySet());
+        }
+        return lengthsById;
+    }
+
+    /** A retained copy comes first, because the page cache may since have received the device's outdated bytes. */
+    private void readRange(long segmentId, Range range, ByteBuffer target) throws IOException {
+        for (Range part : retainedSegments.readRange(segmentId, range, target)) {
+            ByteBuffer slice = target.slice(part.offset() - range.offset(), part.length());
+            createAction(segmentId, Mode.READ, file -> file.readFully(slice, part.offset()))
+                    .run();
+        }
+    }
+
     private Attachment attachDirectory() throws IOException {
         Attachment attachment = directory.attach();
         descriptors.enableCaching();
@@ -381,6 +451,10 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
         initialTest.exceptionally(error -> false).join();
         if (markers.needsRewrite(segmentId)) {
             createAction(segmentId, Mode.WRITE, file -> SlotCopier.rewriteCachedBlocks(file, range, allocator))
+                    .run();
+        }
+        if (retainedSegments.containsSegment(segmentId)) {
+            createAction(segmentId, Mode.WRITE, file -> retainedSegments.restoreBlocks(segmentId, file, range))
                     .run();
         }
         return createAction(segmentId, Mode.READ, file -> markers.runSync(segmentId, () -> syncRange(file, range)))

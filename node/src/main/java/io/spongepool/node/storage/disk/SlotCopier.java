@@ -47,18 +47,24 @@ final class SlotCopier {
         }
     }
 
-    /** Makes the cached blocks of {@code range} dirty. The kernel does not retry the pages of a failed write-back. */
-    static void rewriteCachedBlocks(NativeFile file, Range range, ByteBufAllocator allocator) throws IOException {
+    /** Returns for each block of {@code range} whether it is in the page cache. */
+    static boolean[] findCachedBlocks(NativeFile file, Range range) throws IOException {
         int[] offsets = IntStream.iterate(
                         range.offset(), offset -> offset < range.getEnd(), offset -> offset + DiskStore.BLOCK_BYTES)
                 .toArray();
-        boolean[] cached = file.findCachedPages(offsets, range.getEnd());
+        return file.findCachedPages(offsets, range.getEnd());
+    }
+
+    /** Makes the cached blocks of {@code range} dirty. The kernel does not retry the pages of a failed write-back. */
+    static void rewriteCachedBlocks(NativeFile file, Range range, ByteBufAllocator allocator) throws IOException {
+        boolean[] cached = findCachedBlocks(file, range);
         ByteBuf block = allocator.directBuffer(DiskStore.BLOCK_BYTES).writerIndex(DiskStore.BLOCK_BYTES);
         try {
-            for (int index = 0; index < offsets.length; index++) {
+            for (int index = 0; index < cached.length; index++) {
                 if (cached[index]) {
-                    file.readFully(block.nioBuffer(), offsets[index]);
-                    file.writeFully(List.of(block.nioBuffer()), offsets[index]);
+                    int offset = range.offset() + index * DiskStore.BLOCK_BYTES;
+                    file.readFully(block.nioBuffer(), offset);
+                    file.writeFully(List.of(block.nioBuffer()), offset);
                 }
             }
         } finally {

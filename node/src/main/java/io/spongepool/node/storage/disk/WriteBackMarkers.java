@@ -21,29 +21,55 @@ public final class WriteBackMarkers {
     private static final String PENDING_PREFIX = "pending-";
     private static final String REFUSED_PREFIX = "refused-";
     private static final String FAILED_PREFIX = "failed-";
+    private static final String LOST_NAME = "lost";
+    private static final String DIRECTORY_NAME = "write-back";
 
     /** A call that waits for the device, and so consumes the file's write-back error. */
     interface Sync {
         void run() throws IOException;
     }
 
+    /** The bytes of the segments that have a failure marker. */
+    final RetainedSegments retainedSegments;
+
     private final Path directory;
     private final Set<String> names = ConcurrentHashMap.newKeySet();
     private final Set<String> inheritedNames = ConcurrentHashMap.newKeySet();
+    private final boolean lost;
 
     public WriteBackMarkers(Path memoryDirectory) throws IOException {
-        directory = memoryDirectory.resolve("write-back");
+        directory = memoryDirectory.resolve(DIRECTORY_NAME);
+        retainedSegments = new RetainedSegments(memoryDirectory);
         if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
             try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
                 files.forEach(file -> names.add(file.getFileName().toString()));
             }
         }
         inheritedNames.addAll(names);
+        lost = names.contains(LOST_NAME);
+    }
+
+    /** Records that the previous process's markers were lost, so that any of its syncs may have failed. */
+    public static void recordLoss(Path memoryDirectory) {
+        createFile(memoryDirectory.resolve(DIRECTORY_NAME), LOST_NAME);
+    }
+
+    /** Call it with the segments that the previous process has left in a directory, before their first sync. */
+    void addInheritedSegments(Set<Long> segmentIds) {
+        if (lost) {
+            for (long segmentId : segmentIds) {
+                inheritedNames.add(PENDING_PREFIX + segmentId);
+                setMarker(PENDING_PREFIX + segmentId, true);
+            }
+            setMarker(LOST_NAME, false);
+        }
     }
 
     /** Recreates the markers that were removed or could not be created. */
     public synchronized void restoreFiles() {
-        names.stream().filter(name -> Files.notExists(directory.resolve(name))).forEach(this::createFile);
+        names.stream()
+                .filter(name -> Files.notExists(directory.resolve(name)))
+                .forEach(name -> createFile(directory, name));
     }
 
     /** Returns whether a {@link #runSync} has consumed an error of the segment, or may have because its process ended. */
@@ -87,7 +113,7 @@ public final class WriteBackMarkers {
 
     private synchronized void setMarker(String name, boolean present) {
         if (present && names.add(name)) {
-            createFile(name);
+            createFile(directory, name);
         } else if (!present && names.remove(name)) {
             try {
                 Files.deleteIfExists(directory.resolve(name));
@@ -97,7 +123,7 @@ public final class WriteBackMarkers {
         }
     }
 
-    private void createFile(String name) {
+    private static void createFile(Path directory, String name) {
         try {
             if (Files.notExists(directory)) {
                 Files.createDirectory(directory);

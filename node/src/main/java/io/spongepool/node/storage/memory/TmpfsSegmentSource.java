@@ -32,8 +32,12 @@ public final class TmpfsSegmentSource implements SegmentSource {
 
     public static List<Path> listPaths(Path memoryDirectory) throws IOException {
         return Directories.listFileNumbers(memoryDirectory, FILE_PREFIX).stream()
-                .map(index -> memoryDirectory.resolve(FILE_PREFIX + index))
+                .map(index -> getPath(memoryDirectory, index))
                 .toList();
+    }
+
+    public static Path getPath(Path memoryDirectory, long index) {
+        return memoryDirectory.resolve(FILE_PREFIX + index);
     }
 
     @Override
@@ -68,7 +72,7 @@ public final class TmpfsSegmentSource implements SegmentSource {
     }
 
     private Path getPath(long index) {
-        return directory.getPath().resolve(FILE_PREFIX + index);
+        return getPath(directory.getPath(), index);
     }
 
     private final class FileSegment implements Segment {

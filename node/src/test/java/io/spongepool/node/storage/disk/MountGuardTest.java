@@ -77,10 +77,27 @@ class MountGuardTest {
 
     @Test
     void rejectsAutofsTrigger() {
-        List<Mount> mounts = List.of(new Mount(mountPoint, "0:50", "autofs", "systemd-1"));
+        List<Mount> mounts = List.of(new Mount(mountPoint, "0:50", "autofs", "systemd-1", "/"));
 
         assertThatThrownBy(() -> new MountGuard(Map.of(), "", root).checkMounted(mountPoint, mountPoint, mounts))
                 .hasMessageContaining("automount of " + mountPoint);
+    }
+
+    @Test
+    void rejectsEmptyBindMountFromAnotherFileSystem() throws IOException {
+        MountGuard guard = new MountGuard(Map.of(), "", root);
+        checkBindMount(guard, "8:17", "/spill");
+
+        assertThatThrownBy(() -> checkBindMount(guard, "8:1", "/data/spill"))
+                .hasMessageContainingAll("/data/spill", "8:17");
+        // A replaced disk, and then a directory that was moved with its files.
+        checkBindMount(guard, "8:33", "/spill");
+        Files.createFile(mountPoint.resolve("node.lock"));
+        checkBindMount(guard, "8:1", "/data/spill");
+    }
+
+    private void checkBindMount(MountGuard guard, String deviceNumber, String mountRoot) throws IOException {
+        guard.checkMounted(mountPoint, mountPoint, List.of(new Mount(mountPoint, deviceNumber, "ext4", "", mountRoot)));
     }
 
     private Mount checkMounted(Path directory) throws IOException {

@@ -16,12 +16,14 @@ import io.spongepool.core.disk.DiskAddress;
 import io.spongepool.core.disk.DiskSettings;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.node.buffer.BufferPayload;
+import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.os.TestMount;
 import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.StoreDriver;
 import io.spongepool.node.storage.StoreDriver.Chunk;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -29,6 +31,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -369,6 +372,69 @@ class NativeSegmentFilesTest {
                 .containsExactlyInAnyOrderElementsOf(
                         chunks.stream().map(Chunk::address).toList());
         driver.verifyChunks(store, chunks);
+    }
+
+    @Test
+    void reportsChunksOfRemovedFileWhileTheyAreStillReadable() throws IOException {
+        startStore(createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE));
+        CompletableFuture<Set<Long>> failedAddresses = listenForWriteBackFailure();
+        List<Chunk> chunks = driver.writeChunks(store, 4, MIB);
+
+        Files.delete(listSegments(root).get(0));
+
+        assertThat(failedAddresses
+                        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                        .join())
+                .containsExactlyInAnyOrderElementsOf(
+                        chunks.stream().map(Chunk::address).toList());
+        driver.verifyChunks(store, driver.writeChunks(store, 4, MIB));
+        driver.verifyChunks(store, chunks);
+        assertThat(opened.listFailedDirectories()).isEmpty();
+    }
+
+    /** A hole stands for refused pages that the kernel has evicted: both read as zeros. */
+    @Test
+    void keepsRefusedChunksAfterTheirPagesAreEvicted() throws IOException {
+        Settings settings = createSettings(List.of(root), Long.MAX_VALUE, 0, WRITE_RATE);
+        startStore(settings);
+        List<Chunk> chunks = driver.writeChunks(store, 4, MIB);
+        long segmentId = DiskAddress.decode(chunks.get(0).address()).segmentId();
+        Path markerDirectory = Files.createDirectories(temporaryDirectory.resolve("write-back"));
+        Files.createFile(markerDirectory.resolve("refused-" + segmentId));
+        restartStore(settings, chunks);
+        Path copy = temporaryDirectory.resolve("retained-" + segmentId);
+        await().atMost(TIMEOUT).until(() -> Files.exists(copy) && countRetainedBytes(copy) == 4 * MIB);
+
+        try (NativeFile segment = NativeFile.open(listSegments(root).get(0))) {
+            segment.punchHole(0, 4 * MIB);
+        }
+        driver.verifyChunks(store, chunks);
+        restartStore(settings, chunks);
+        driver.verifyChunks(store, chunks);
+
+        freeChunks(store, chunks.subList(1, 3));
+        await().atMost(TIMEOUT).until(() -> countRetainedBytes(copy) == 2 * MIB);
+        // Without the marker, the device accepts the next write-back.
+        opened.close();
+        Files.delete(markerDirectory.resolve("refused-" + segmentId));
+        List<Chunk> remainingChunks = List.of(chunks.get(0), chunks.get(3));
+        restartStore(settings, remainingChunks);
+        await().atMost(TIMEOUT).until(() -> Files.notExists(copy));
+        driver.verifyChunks(store, remainingChunks);
+    }
+
+    private static int countRetainedBytes(Path copy) throws IOException {
+        try (InputStream input = Files.newInputStream(copy)) {
+            input.skipNBytes(Math.min(Files.size(copy), DiskAddress.MAX_SEGMENT_BYTES));
+            return BitSet.valueOf(input.readAllBytes()).cardinality() * DiskStore.BLOCK_BYTES;
+        }
+    }
+
+    private void restartStore(Settings settings, List<Chunk> chunks) throws IOException {
+        opened.close();
+        openStore(settings);
+        assertThat(chunks).allMatch(chunk -> store.restore(chunk.address(), MIB));
+        store.finishRestore();
     }
 
     /** The interrupted call may have consumed an error, after which the pages are clean and not on the device. */

@@ -7,6 +7,7 @@ import io.spongepool.node.os.TestMount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +66,17 @@ class WriteBackMarkersTest {
         markers.runSync(7, () -> {});
         assertThat(markers.needsRewrite(7)).isTrue();
         markers.runSync(8, () -> {});
+        assertThat(markers.needsRewrite(8)).isFalse();
+    }
+
+    @Test
+    void rewritesInheritedSegmentsAfterLossOfMarkers() throws IOException {
+        WriteBackMarkers.recordLoss(directory);
+        new WriteBackMarkers(directory).addInheritedSegments(Set.of(7L));
+
+        WriteBackMarkers markers = new WriteBackMarkers(directory);
+        markers.addInheritedSegments(Set.of(7L, 8L));
+        assertThat(markers.needsRewrite(7)).isTrue();
         assertThat(markers.needsRewrite(8)).isFalse();
     }
 }

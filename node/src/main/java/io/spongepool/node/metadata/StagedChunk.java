@@ -1,0 +1,50 @@
+package io.spongepool.node.metadata;
+
+import io.spongepool.core.log.Location;
+import io.spongepool.node.storage.memory.SegmentSource;
+import io.spongepool.node.storage.memory.TmpfsSegmentSource;
+import io.spongepool.protocol.SessionId;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * A chunk in its staging slot. Its bytes never change and only get longer, so a copy under its name is valid for any
+ * version of the log that has the chunk.
+ */
+record StagedChunk(SessionId sessionId, long fileId, int index, long address) {
+    /** The subdirectory of a disk directory that has the copies. */
+    static final String DIRECTORY_NAME = "staging-copies";
+
+    static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}(-[0-9a-f]+){3}");
+
+    static LocalChunkTable createTable() {
+        return new LocalChunkTable(location -> location instanceof Location.Staged);
+    }
+
+    /** {@code table} is from {@link #createTable}. */
+    static Map<StagedChunk, Integer> listLengths(LocalChunkTable table) {
+        Map<StagedChunk, Integer> lengths = new LinkedHashMap<>();
+        for (LocalChunkTable.Entry entry : table.listEntries()) {
+            long address = ((Location.Staged) entry.state().location()).address();
+            lengths.put(
+                    new StagedChunk(
+                            entry.session().id(), entry.fileId(), entry.state().index(), address),
+                    entry.state().length());
+        }
+        return lengths;
+    }
+
+    String formatFileName() {
+        return "%016x%016x-%x-%x-%x".formatted(sessionId.high(), sessionId.low(), fileId, index, address);
+    }
+
+    Path getSegmentPath(Path memoryDirectory) {
+        return TmpfsSegmentSource.getPath(memoryDirectory, address / SegmentSource.SEGMENT_BYTES);
+    }
+
+    int getSegmentOffset() {
+        return (int) (address % SegmentSource.SEGMENT_BYTES);
+    }
+}

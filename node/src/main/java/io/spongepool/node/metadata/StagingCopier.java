@@ -1,0 +1,195 @@
+package io.spongepool.node.metadata;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.spongepool.node.os.FileModes;
+import io.spongepool.node.storage.Directories;
+import io.spongepool.node.storage.memory.MemoryDirectory;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the chunks that stay in staging for a whole interval to the page cache of a disk, for {@link StagingRestorer}.
+ * It has its own thread, because a disk can hang. See journal/tmpfs-removal-loses-staging.md.
+ */
+public final class StagingCopier implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StagingCopier.class);
+    private static final long INTERVAL_MILLIS = 250;
+
+    /** Without staged chunks, only one of this many passes looks for the copies of earlier processes. */
+    private static final int PASSES_PER_IDLE_LISTING = 20;
+
+    /** These limit the cost while staging is full because its destinations are slow. */
+    private static final int MAX_BYTES_PER_PASS = 8 << 20;
+
+    private static final int MAX_CHUNKS_PER_PASS = 256;
+
+    /** The copies take at most this part of the disks' available space, so they are deleted before a write is refused. */
+    private static final int SPACE_DIVISOR = 4;
+
+    private record Piece(StagedChunk chunk, Path file, int offset, ByteBuffer bytes) {}
+
+    private final Path memoryDirectory;
+    private final Supplier<List<Path>> diskDirectories;
+    private final LongSupplier availableBytes;
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spongepool-staging-copy", true));
+    private Map<StagedChunk, Integer> previousLengths = Map.of();
+    private int idlePassCount;
+
+    /** {@code diskDirectories} lists the working, attached ones. Both suppliers may block. */
+    public StagingCopier(Path memoryDirectory, Supplier<List<Path>> diskDirectories, LongSupplier availableBytes) {
+        this.memoryDirectory = memoryDirectory;
+        this.diskDirectories = diskDirectories;
+        this.availableBytes = availableBytes;
+    }
+
+    /** Call it once {@code log} has its first snapshot. */
+    public void start(MappedMetadataLog log) {
+        var unused = timer.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        runPass(() -> StagedChunk.listLengths(log.getStagedChunks()));
+                    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                        // It would cancel the timer.
+                        LOG.debug("Cannot copy staging to a disk", e);
+                    }
+                },
+                0,
+                INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdown();
+    }
+
+    /** {@code stagedLengths} must stop listing a chunk before its slot is freed. */
+    void runPass(Supplier<Map<StagedChunk, Integer>> stagedLengths) throws IOException {
+        Map<StagedChunk, Integer> lengths = stagedLengths.get();
+        Map<StagedChunk, Integer> olderLengths = previousLengths;
+        previousLengths = lengths;
+        idlePassCount = olderLengths.isEmpty() ? idlePassCount + 1 : 0;
+        if (idlePassCount > 2 && idlePassCount % PASSES_PER_IDLE_LISTING != 0) {
+            return;
+        }
+        List<Path> directories = diskDirectories.get();
+        if (directories.isEmpty()) {
+            return;
+        }
+        Map<String, Path> filesByName = listCopies(directories);
+        // The log's copy lags, so a chunk keeps its copy for one more pass. An inherited copy is kept from the first.
+        Map<StagedChunk, Integer> keptLengths = new LinkedHashMap<>(olderLengths);
+        keptLengths.putAll(lengths);
+        long freeBytes = keptLengths.isEmpty() ? 0 : availableBytes.getAsLong() / SPACE_DIVISOR;
+        Map<StagedChunk, Path> dueFiles = new LinkedHashMap<>();
+        for (Map.Entry<StagedChunk, Integer> entry : keptLengths.entrySet()) {
+            StagedChunk chunk = entry.getKey();
+            if (entry.getValue() <= freeBytes) {
+                freeBytes -= entry.getValue();
+                Path file = filesByName.remove(chunk.formatFileName());
+                if (olderLengths.containsKey(chunk) && lengths.containsKey(chunk)) {
+                    dueFiles.put(chunk, file != null ? file : selectFile(directories, chunk));
+                }
+            }
+        }
+        deleteCopies(filesByName.values());
+        List<Piece> pieces = readPieces(dueFiles, lengths);
+        // A slot that was freed during the reads may have had another task's bytes.
+        Map<StagedChunk, Integer> currentLengths = pieces.isEmpty() ? lengths : stagedLengths.get();
+        for (Piece piece : pieces) {
+            if (currentLengths.containsKey(piece.chunk())) {
+                writePiece(piece);
+            }
+        }
+    }
+
+    /** Returns the copies in {@code diskDirectories} by their names. */
+    static Map<String, Path> listCopies(List<Path> diskDirectories) {
+        Map<String, Path> filesByName = new HashMap<>();
+        for (Path diskDirectory : diskDirectories) {
+            Path directory = diskDirectory.resolve(StagedChunk.DIRECTORY_NAME);
+            try (Stream<Path> files = FileModes.isOwnDirectory(directory) ? Files.list(directory) : Stream.empty()) {
+                files.filter(file -> StagedChunk.FILE_NAME
+                                .matcher(file.getFileName().toString())
+                                .matches())
+                        .forEach(file -> filesByName.put(file.getFileName().toString(), file));
+            } catch (IOException | UncheckedIOException e) {
+                LOG.debug("Cannot list {}", directory, e);
+            }
+        }
+        return filesByName;
+    }
+
+    private static Path selectFile(List<Path> directories, StagedChunk chunk) {
+        return directories
+                .get(Math.floorMod(chunk.sessionId().hashCode(), directories.size()))
+                .resolve(StagedChunk.DIRECTORY_NAME)
+                .resolve(chunk.formatFileName());
+    }
+
+    private static void deleteCopies(Collection<Path> files) throws IOException {
+        for (Path file : files) {
+            Files.deleteIfExists(file);
+        }
+        // This fails for a directory that still has copies.
+        files.stream().map(file -> file.resolveSibling("").toFile()).distinct().forEach(File::delete);
+    }
+
+    /** Reads the bytes that {@code filesByChunk} lack. */
+    private List<Piece> readPieces(Map<StagedChunk, Path> filesByChunk, Map<StagedChunk, Integer> lengths)
+            throws IOException {
+        List<Piece> pieces = new ArrayList<>();
+        long totalBytes = 0;
+        for (Map.Entry<StagedChunk, Path> entry : filesByChunk.entrySet()) {
+            StagedChunk chunk = entry.getKey();
+            int offset = (int) entry.getValue().toFile().length();
+            int length = lengths.getOrDefault(chunk, 0) - offset;
+            if (length > 0 && totalBytes < MAX_BYTES_PER_PASS && pieces.size() < MAX_CHUNKS_PER_PASS) {
+                Piece piece = new Piece(chunk, entry.getValue(), offset, ByteBuffer.allocate(length));
+                Path segment = MemoryDirectory.resolveFile(chunk.getSegmentPath(memoryDirectory));
+                try (RandomAccessFile source = new RandomAccessFile(segment.toFile(), "r")) {
+                    source.seek((long) chunk.getSegmentOffset() + offset);
+                    source.readFully(piece.bytes().array());
+                }
+                pieces.add(piece);
+                totalBytes += length;
+            }
+        }
+        return pieces;
+    }
+
+    private static void writePiece(Piece piece) {
+        Path directory = piece.file().resolveSibling("");
+        try {
+            if (!Directories.tryCreateOwnDirectory(directory)) {
+                throw new IOException(directory + " cannot be created, or is not a directory of the node's user");
+            }
+            try (RandomAccessFile target = new RandomAccessFile(piece.file().toFile(), "rw")) {
+                target.seek(piece.offset());
+                target.write(piece.bytes().array());
+            }
+        } catch (IOException e) {
+            LOG.debug("Cannot write {}", piece.file(), e);
+        }
+    }
+}

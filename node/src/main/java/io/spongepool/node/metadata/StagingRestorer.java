@@ -1,0 +1,78 @@
+package io.spongepool.node.metadata;
+
+import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.storage.DiskQueries;
+import io.spongepool.node.storage.memory.MappedFile;
+import io.spongepool.node.storage.memory.MemoryDirectory;
+import io.spongepool.node.storage.memory.SegmentSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds missing staging segments from the copies of {@link StagingCopier}. Bytes without a copy become zeros, which the
+ * client's checksums reject.
+ */
+public final class StagingRestorer {
+    private static final Logger LOG = LoggerFactory.getLogger(StagingRestorer.class);
+
+    private StagingRestorer() {}
+
+    /** {@code log} is the one that the core will replay. */
+    public static void restoreSegments(LogSummary log, Path memoryDirectory, List<Path> diskDirectories)
+            throws IOException {
+        Map<StagedChunk, Integer> lengths = log.listStagedLengths();
+        Map<Path, List<StagedChunk>> chunksBySegment = lengths.keySet().stream()
+                .collect(Collectors.groupingBy(chunk -> chunk.getSegmentPath(memoryDirectory)));
+        chunksBySegment.keySet().removeIf(Files::exists);
+        if (chunksBySegment.isEmpty()) {
+            return;
+        }
+        Map<String, Path> copiesByName = new HashMap<>();
+        DiskQueries.queryPaths(diskDirectories, directory -> List.of(StagingCopier.listCopies(List.of(directory))))
+                .forEach(copiesByName::putAll);
+        MemoryDirectory directory = new MemoryDirectory(memoryDirectory, () -> diskDirectories);
+        for (Map.Entry<Path, List<StagedChunk>> entry : chunksBySegment.entrySet()) {
+            if (entry.getValue().stream().noneMatch(chunk -> copiesByName.containsKey(chunk.formatFileName()))) {
+                continue;
+            }
+            try (MappedFile segment = directory.createFile(entry.getKey(), SegmentSource.SEGMENT_BYTES, true)) {
+                segment.setLength(SegmentSource.SEGMENT_BYTES);
+                long lostBytes = 0;
+                for (StagedChunk chunk : entry.getValue()) {
+                    lostBytes += restoreChunk(
+                            segment, chunk, lengths.getOrDefault(chunk, 0), copiesByName.get(chunk.formatFileName()));
+                }
+                LOG.warn("Restored {} from the disks; {} bytes had no copy", entry.getKey(), lostBytes);
+            } catch (IOException e) {
+                LOG.warn("Cannot restore {}: {}", entry.getKey(), e.getMessage());
+                directory.deleteFile(entry.getKey());
+            }
+        }
+    }
+
+    /** Returns the number of bytes that {@code copy} lacks. */
+    private static int restoreChunk(MappedFile segment, StagedChunk chunk, int length, @Nullable Path copy)
+            throws IOException {
+        // On a full tmpfs, a read of a hole through the mapping would raise SIGBUS.
+        segment.allocateRange(chunk.getSegmentOffset(), Math.max(1, length));
+        if (copy == null) {
+            return length;
+        }
+        try (NativeFile source = NativeFile.openReadOnly(copy)) {
+            int copiedBytes = (int) Math.min(length, source.getLength());
+            source.readFully(segment.getMapping().slice(chunk.getSegmentOffset(), copiedBytes), 0);
+            return length - copiedBytes;
+        } catch (IOException e) {
+            LOG.warn("Cannot read {}: {}", copy, e.getMessage());
+            return length;
+        }
+    }
+}
