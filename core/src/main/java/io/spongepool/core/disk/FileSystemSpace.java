@@ -19,6 +19,8 @@ final class FileSystemSpace {
     /** Further deletes extend {@link #expectedBytes} up to this time, so that it cannot hide other jobs' writes. */
     private static final long MAX_EXPECTATION_NANOS = 10 * Durations.SECOND;
 
+    private static final long COMMIT_INTERVAL_NANOS = 2 * Durations.SECOND;
+
     /** With tasks' files, another sample is taken once slots have taken this part of the available space. */
     private static final int SAMPLE_DIVISOR = 4;
 
@@ -52,7 +54,8 @@ final class FileSystemSpace {
     private long externalBytes;
     private long lastExternalWriteNanos = Durations.NEVER;
     private long sampledAvailableBytes;
-    private final Commit commit = new Commit(Durations.NEVER, 0);
+    private Commit commit = new Commit(Durations.NEVER, 0);
+    private long nextCommitNanos = Durations.NEVER;
 
     FileSystemSpace(DiskContext context, boolean spaceLags) {
         this.context = context;
@@ -134,6 +137,21 @@ final class FileSystemSpace {
                 || visibleNanos - firstDeleteNanos >= MAX_EXPECTATION_NANOS) {
             expectedBytes = 0;
         }
+    }
+
+    /** Has a lagging file system show its true free space. It writes other jobs' dirty pages too, so call it rarely. */
+    void requestCommit() {
+        if (!spaceLags || context.getNanos() < nextCommitNanos) {
+            return;
+        }
+        Commit started = new Commit(context.getNanos(), getAddedBytes());
+        volumes.stream().filter(Volume::isHealthy).findFirst().ifPresent(volume -> {
+            nextCommitNanos = Long.MAX_VALUE;
+            volume.files.syncFileSystem(succeeded -> {
+                nextCommitNanos = context.getNanos() + COMMIT_INTERVAL_NANOS;
+                commit = succeeded ? started : commit;
+            });
+        });
     }
 
     private void recordDelete(long bytes) {

@@ -483,6 +483,8 @@ public final class SegmentStore implements DiskStore {
         lastTickNanos = nowNanos;
         context.volumes.forEach(volume -> volume.onTick(elapsedNanos));
         context.writer.onTick();
+        commitUncertainSpaces(FileSystemSpace::getAvailableBytes, FileSystemSpace::getMaxAvailableBytes);
+        commitUncertainSpaces(FileSystemSpace::getLendableBytes, FileSystemSpace::getMaxLendableBytes);
         context.readAhead.onTick();
         context.dispatchAllDevices();
         if (nowNanos - lastPassNanos >= PASS_NANOS) {
@@ -516,6 +518,17 @@ public final class SegmentStore implements DiskStore {
                 bytes += segment.inactiveRanges.getByteCount();
                 segment.inactiveRanges.takeRanges().forEach(range -> segment.volume.files.activate(segment.id, range));
             }
+        }
+    }
+
+    private void commitUncertainSpaces(
+            ToLongFunction<FileSystemSpace> minBytes, ToLongFunction<FileSystemSpace> maxBytes) {
+        if (context.spacesById.values().stream()
+                .noneMatch(space -> Volume.isAnyHealthy(space.volumes)
+                        && minBytes.applyAsLong(space) >= CoreSettings.MAX_CHUNK_BYTES)) {
+            context.spacesById.values().stream()
+                    .filter(space -> maxBytes.applyAsLong(space) > minBytes.applyAsLong(space))
+                    .forEach(FileSystemSpace::requestCommit);
         }
     }
 

@@ -178,6 +178,11 @@ final class SlotWriter {
         int length = request.getSlotBytes();
         boolean permitted = request.failureCount() <= context.volumes.size() && getUnallocatedBytes() >= length;
         Volume volume = permitted ? selectVolume(length) : null;
+        if (volume == null && permitted && mayHaveRoom(length)) {
+            deferredRequests.add(request);
+            deferredBytes += length;
+            return;
+        }
         if (volume == null) {
             rejectRequest(request);
             return;
@@ -199,6 +204,11 @@ final class SlotWriter {
             startCopy(appender);
         }
         volume.updateSpace();
+    }
+
+    private boolean mayHaveRoom(int length) {
+        return context.volumes.stream()
+                .anyMatch(volume -> volume.isHealthy() && volume.space.getMaxAvailableBytes() >= length);
     }
 
     /**

@@ -102,6 +102,9 @@ public interface SegmentFiles {
     /** {@code listener} runs after a {@link #takeSample} has found that another program has removed a segment file. */
     default void setRemovalListener(Runnable listener) {}
 
+    /** Has a file system whose space lags commit. It can take long. The result is whether it has succeeded. */
+    void syncFileSystem(Consumer<Boolean> callback);
+
     /** Writes one block of a temporary file to the device. Any error of the device is {@code UNAVAILABLE}. */
     void writeTestBlock(Callback<Boolean> callback);
 

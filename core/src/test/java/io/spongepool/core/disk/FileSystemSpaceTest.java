@@ -3,6 +3,7 @@ package io.spongepool.core.disk;
 import static io.spongepool.core.disk.ScriptedFiles.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,40 @@ class FileSystemSpaceTest extends StoreTestBase {
         assertThat(store.getMaxAvailableBytes()).isEqualTo(40 * MIB);
         clock.runForMillis(3000);
         assertThat(store.getMaxAvailableBytes()).isZero();
+    }
+
+    @Test
+    void commitsLaggingFileSystemToFindFreedSpace() {
+        disk.spaceLags = true;
+        startStore(disk);
+        List<Long> addresses = writeSlots(800, MIB, 1);
+        disk.uncommittedBytes = 0;
+        clock.runForMillis(1000);
+        freeSlots(addresses);
+        clock.runForMillis(100);
+        disk.uncommittedBytes = -800 * MIB;
+        clock.runForMillis(5000);
+        assertThat(disk.syncCount).isZero();
+
+        List<Long> newAddresses = writeSlots(800, MIB, 1);
+        clock.runForMillis(3000);
+
+        assertThat(failures).isEmpty();
+        assertThat(newAddresses).hasSize(800);
+    }
+
+    @Test
+    void chargesTasksFilesOnceWhenLaggingFileSystemsSeemFull() {
+        disk.spaceLags = true;
+        otherDisk.spaceLags = true;
+        startStore(disk, otherDisk);
+        writeTaskBytes(disk, 1000 * MIB);
+        disk.uncommittedBytes = 1000 * MIB;
+
+        clock.runForMillis(5000);
+
+        assertThat(store.getAvailableBytes()).isEqualTo(1000 * MIB);
+        assertThat(store.getMaxAvailableBytes()).isEqualTo(1000 * MIB);
     }
 
     @Test

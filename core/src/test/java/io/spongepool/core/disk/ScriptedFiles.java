@@ -207,6 +207,15 @@ public final class ScriptedFiles implements SegmentFiles {
     }
 
     @Override
+    public void syncFileSystem(Consumer<Boolean> callback) {
+        runCall("syncFileSystem", Callback.of(callback, failure -> callback.accept(false)), () -> {
+            syncCount++;
+            uncommittedBytes = 0;
+            return true;
+        });
+    }
+
+    @Override
     public void writeTestBlock(Callback<Boolean> callback) {
         runCall("writeTestBlock", callback, () -> true);
     }

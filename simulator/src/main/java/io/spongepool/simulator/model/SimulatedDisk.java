@@ -153,6 +153,11 @@ public final class SimulatedDisk implements SegmentFiles {
     }
 
     @Override
+    public void syncFileSystem(Consumer<Boolean> callback) {
+        throw new IllegalStateException("The free space of a simulated disk does not lag");
+    }
+
+    @Override
     public void writeTestBlock(Callback<Boolean> callback) {
         runDeviceCall(callback, reply -> {
             if (getAvailableBytes() < DiskStore.BLOCK_BYTES) {

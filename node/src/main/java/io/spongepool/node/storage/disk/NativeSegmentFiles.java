@@ -193,6 +193,17 @@ final class NativeSegmentFiles implements SegmentFiles, AutoCloseable {
     }
 
     @Override
+    public void syncFileSystem(Consumer<Boolean> callback) {
+        Call<Boolean> sync = () -> {
+            try (NativeFile file = NativeFile.openReadOnly(directory.path)) {
+                file.syncFileSystem();
+            }
+            return true;
+        };
+        startCall(releasers, sync, Callback.of(callback, failure -> callback.accept(false)));
+    }
+
+    @Override
     public void writeTestBlock(Callback<Boolean> callback) {
         startCall(checker, this::writeTestPage, callback);
     }
