@@ -102,6 +102,21 @@ class SlowLinkTest {
         assertThat(owner.getStatus().get(Metric.DEGRADED_STRIPES)).isZero();
     }
 
+    @Test
+    void readsFailInTimeWhileAllHoldersAreSilent() {
+        writeFiles();
+        owner.dataLossAllowedUntilNanos = Long.MAX_VALUE;
+        network.interceptor = (receiver, message, delivery) -> {};
+        for (int fileId = 0; fileId < FILE_COUNT; fileId++) {
+            for (long index = 0; index < 6; index++) {
+                client.read(fileId, index * MIB, MIB, ReadMode.SEQUENTIAL, Callback.of(correct -> {}, failures::add));
+            }
+        }
+        assertThat(queue.runUntil(() -> !client.hasPendingRequests(), 60 * SECOND))
+                .isTrue();
+        assertThat(failures).hasSize(6 * FILE_COUNT).allMatch(failure -> failure.kind() == Failure.Kind.UNAVAILABLE);
+    }
+
     private SimulatedNode startNode(int index, long poolBytes) {
         SimulatedNode node = new SimulatedNode(
                 queue,

@@ -290,19 +290,33 @@ public final class CopyReader {
                 Failure.Kind.UNAVAILABLE, "holder " + holder.getNode().address() + " " + problem);
     }
 
+    private boolean hasOutlastedLease(RemoteHolder holder) {
+        return holder.isUnreachableFor(context.settings.getLeaseDuration().toNanos(), context);
+    }
+
     private void readRemoteCopy(
             StoredRange range, Location.Remote location, BooleanSupplier tryCancel, Callback<Payload> callback) {
         RemoteHolder holder = holders.getOrCreate(location.holder());
-        if (holder.isUnreachableFor(context.settings.getLeaseDuration().toNanos(), context)) {
+        if (hasOutlastedLease(holder)) {
             // Probes go on, and notice if it returns.
             context.schedule(0, () -> callback.onFailure(createHolderFailure(holder, UNREACHABLE)));
             return;
         }
         ReadSource source = holderSources.computeIfAbsent(
                 location.holder(), unused -> new ReadSource(context, this::getHolderWindowBytes));
-        source.enqueueRead(range, linkQueue, tryCancel, transfer -> {
+        // A get to an unreachable holder only waits for its timeout, which must not delay the rebuild's gets.
+        boolean usesLink = !holder.isUnreachable();
+        source.enqueueRead(range, usesLink ? linkQueue : null, tryCancel, transfer -> {
+            if (hasOutlastedLease(holder)) {
+                // Otherwise each read in the holder's queue would wait for a timeout in turn.
+                context.schedule(0, () -> {
+                    transfer.finish();
+                    callback.onFailure(createHolderFailure(holder, UNREACHABLE));
+                });
+                return;
+            }
             long startNanos = context.getNanos();
-            Runnable finishOnLink = link.startTransfer(location.holder(), range.length());
+            Runnable finishOnLink = usesLink ? link.startTransfer(location.holder(), range.length()) : () -> {};
             holders.sendRequest(
                     holder,
                     id -> new PeerMessage.Get(
