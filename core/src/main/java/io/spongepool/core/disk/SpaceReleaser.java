@@ -56,10 +56,6 @@ final class SpaceReleaser {
         segment.freedRanges.add(range);
         segment.hasCachedFreedRanges = true;
         addSegment(segment);
-        if (segment.liveRanges.isEmpty()) {
-            // An unlink writes nothing.
-            volume.writeBack.finishFreedSlots(segment, segment.freedRanges);
-        }
         if ((segment.liveRanges.isEmpty() || isAboveWriteBackThreshold()) && !releaseScheduled) {
             releaseScheduled = true;
             context.scheduler.schedule(UNLINK_DELAY_NANOS, () -> {

@@ -35,6 +35,7 @@ class UnwrittenBytesTest extends StoreTestBase {
     void writesNoSlotOfDeletedSegment() {
         startStore(disk);
         freeSlots(writeSlots(50, MIB, 1));
+        assertThat(store.getUnwrittenBytes()).isEqualTo(50 * MIB);
 
         assertThat(measureMillisUntil(() -> store.getUnwrittenBytes() == 0)).isLessThan(100);
         assertThat(disk.getTransferredBytes(true)).isZero();

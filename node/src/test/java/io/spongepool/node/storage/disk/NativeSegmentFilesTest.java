@@ -210,7 +210,7 @@ class NativeSegmentFilesTest {
         await().atMost(TIMEOUT).until(() -> store.getUnwrittenBytes() == 4 * MIB);
         assertThat(findEvictedSlots(chunks)).isEmpty();
         freeChunks(store, chunks);
-        assertThat(store.getUnwrittenBytes()).isZero();
+        await().atMost(TIMEOUT).until(() -> store.getUnwrittenBytes() == 0);
     }
 
     @Test
