@@ -119,7 +119,8 @@ final class LogLocator {
         if (diskDirectories.isEmpty()) {
             directories.add(getDisklessCopyDirectory(config));
         }
-        if (LogRestorer.restoreLog(memoryDirectory, List.copyOf(directories))) {
+        int lastEpoch = records.stream().mapToInt(PathRecord::epoch).max().orElse(0);
+        if (LogRestorer.restoreLog(memoryDirectory, List.copyOf(directories), lastEpoch)) {
             return;
         }
         MountGuard guard = new MountGuard(Map.of(), "");

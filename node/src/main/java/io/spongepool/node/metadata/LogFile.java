@@ -74,10 +74,11 @@ final class LogFile implements AutoCloseable {
         int version = bytes.getInt(VERSION_OFFSET);
         int checksumVersion = lengthValid && isCommitted() ? findChecksumVersion() : 0;
         // A checksum that is valid for another version proves that only the version field is damaged.
-        if (version > VERSION && checksumVersion == 0) {
+        // A standby file has no checksum, and no records to lose.
+        if (version > VERSION && checksumVersion == 0 && isCommitted()) {
             throw new UnsupportedLogVersionException(path, version, VERSION);
         }
-        if (version < MIN_VERSION || (checksumVersion != 0 && version != checksumVersion)) {
+        if (version < MIN_VERSION || version > VERSION || (checksumVersion != 0 && version != checksumVersion)) {
             throw new CorruptLogException(path, "the version field has the corrupt value " + version);
         }
         if (!lengthValid) {

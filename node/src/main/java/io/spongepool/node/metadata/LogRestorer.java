@@ -34,9 +34,11 @@ public final class LogRestorer {
 
     /**
      * Does nothing if the log is intact, or if the newest readable copy has neither sessions nor held chunks. Returns
-     * false if it has found neither a log nor a copy.
+     * false if it has found neither a log nor a copy. {@code lastEpoch} is the highest that any start is known to have used,
+     * since a copy on a full or read-only disk can be restored more than once.
      */
-    public static boolean restoreLog(Path memoryDirectory, List<Path> diskDirectories) throws IOException {
+    public static boolean restoreLog(Path memoryDirectory, List<Path> diskDirectories, int lastEpoch)
+            throws IOException {
         Optional<LogFile> current = LogSummary.openCurrentFile(memoryDirectory);
         if (current.isPresent()) {
             current.get().close();
@@ -54,7 +56,7 @@ public final class LogRestorer {
             Path candidate = memoryDirectory.resolve("metadata-0.new");
             try {
                 if (loadCopy(directory, copy, candidate)) {
-                    installLog(directory, copy, candidate);
+                    installLog(directory, copy, candidate, lastEpoch);
                     return true;
                 }
             } finally {
@@ -84,7 +86,8 @@ public final class LogRestorer {
         }
     }
 
-    private static void installLog(MemoryDirectory directory, Path copy, Path candidate) throws IOException {
+    private static void installLog(MemoryDirectory directory, Path copy, Path candidate, int lastEpoch)
+            throws IOException {
         List<Path> paths = MappedMetadataLog.listPaths(directory.getPath());
         boolean complete = false;
         try (LogFile file = new LogFile(directory, candidate)) {
@@ -102,7 +105,7 @@ public final class LogRestorer {
             }
             if (!complete) {
                 TmpfsSegmentSource.deleteSegments(directory);
-                file.appendRecord(encodeLaterEpoch(summary.get().getStarted()));
+                file.appendRecord(encodeLaterEpoch(summary.get().getStarted(), lastEpoch));
             }
         }
         LOG.warn(
@@ -116,8 +119,9 @@ public final class LogRestorer {
         Files.move(candidate, paths.get(0), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private static ByteBuffer encodeLaterEpoch(LogRecord.Started started) {
+    private static ByteBuffer encodeLaterEpoch(LogRecord.Started started, int lastEpoch) {
         return new RecordEncoder(List.of())
-                .encodeRecord(new LogRecord.Started(started.ownerId(), started.epoch() + SKIPPED_EPOCH_COUNT));
+                .encodeRecord(new LogRecord.Started(
+                        started.ownerId(), Math.max(started.epoch(), lastEpoch) + SKIPPED_EPOCH_COUNT));
     }
 }

@@ -40,7 +40,7 @@ class LogQuarantineTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 19})
+    @ValueSource(ints = {0, 4, 19})
     void keepsRecordsIfOnlyStandbyFileIsCorrupt(int offset) throws IOException {
         replayAndRewriteLog();
         flipBit(STANDBY, offset);

@@ -73,6 +73,14 @@ class LogRestorerTest {
     }
 
     @Test
+    void skipsEpochsOfEarlierRestoreFromSameCopy() throws IOException {
+        writeLog(RECORDS, List.of());
+        deleteLog();
+        LogRestorer.restoreLog(memory, List.of(disk), 260);
+        assertThat(readLog(memory)).endsWith(new LogRecord.Started(5, 260 + LogRestorer.SKIPPED_EPOCH_COUNT));
+    }
+
+    @Test
     void copiesThroughCompactionsAndKeepsOneFile() throws IOException {
         List<LogRecord> records = Stream.concat(
                         Stream.of(STARTED), LongStream.range(0, 50_000).mapToObj(SampleRecords::createCopyStored))
@@ -112,7 +120,7 @@ class LogRestorerTest {
     void ignoresCopyOfOtherMemoryDirectory() throws IOException {
         writeLog(RECORDS, List.of());
         Path other = Files.createDirectory(memory.resolve("other"));
-        LogRestorer.restoreLog(other, List.of(disk));
+        LogRestorer.restoreLog(other, List.of(disk), 0);
         assertThat(other).isEmptyDirectory();
     }
 
@@ -153,7 +161,7 @@ class LogRestorerTest {
     }
 
     private List<LogRecord> restoreAndReplay() throws IOException {
-        LogRestorer.restoreLog(memory, List.of(disk));
+        LogRestorer.restoreLog(memory, List.of(disk), 0);
         return readLog(memory);
     }
 
