@@ -3,7 +3,9 @@
 - **Found by** the tester of earlier bugs, a model.
 - **Symptom.** After another process had filled the tmpfs, a write was refused although three other nodes had room.
 - **Cause.** An idle node returns all pages of staging, and without a disk it has nowhere else to get them.
-- **Fix.** Such a node keeps eight chunks of staging resident. A node with disks now moves its files to the one with the most free space.
+- **Fix.** Such a node keeps 4 MiB of staging resident. Eight chunks were tried first, and exceeded the 8 MiB that P5 leaves an idle node.
+  A node with disks now moves its files to the one with the most free space.
 - **Tests.** `MappedMemoryStoreTest.keepsReservedMemoryResidentAndUsesItFirst`, `MemoryDirectoryTest.overflowsToDirectoryWithMostFreeSpace`, and
   the case `full-tmpfs-refuses-diskless-owner`.
-- **Cost.** 8 MiB of tmpfs on a node without a disk. It does not help if the tmpfs is full when the node starts, or once the log must grow.
+- **Cost.** 4 MiB of tmpfs on a node without a disk, which may be too little with chunks of over 1 MiB.
+  It does not help if the tmpfs is full when the node starts, or once the log must grow.

@@ -23,6 +23,9 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     /** Unused memory is released after one to two intervals. With a lease of 45 s, cleanup then takes under 60 s. */
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(4);
 
+    /** An idle node keeps its reserved memory, so that is within the 8 MiB of tmpfs that P5 allows. */
+    private static final long MAX_RESERVED_BYTES = 4 << 20;
+
     private final SegmentTable segments;
     private final SlotAllocator allocator;
     private final PinTable pins;
@@ -126,10 +129,10 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
         allocator.setResidentLimit(bytes);
     }
 
-    /** Keeps {@code bytes} resident, as far as the file system has room now. Call it after the restore. Idempotent; blocks. */
+    /** Keeps up to {@code bytes} resident, if the file system has room now. Call it after the restore. Idempotent; blocks. */
     public void tryReserveMemory(long bytes) {
         try {
-            allocator.reserveMemory(bytes);
+            allocator.reserveMemory(Math.min(bytes, MAX_RESERVED_BYTES));
         } catch (IOException ignored) {
             // A later call may find room, and a write that needs the memory reports the failure.
         }

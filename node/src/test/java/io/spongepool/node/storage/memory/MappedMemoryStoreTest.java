@@ -123,12 +123,12 @@ class MappedMemoryStoreTest {
         openStore(Duration.ofMillis(5));
         store.tryReserveMemory(8 * MIB);
         freeChunks(store, driver.runRandomWorkload(store, 100));
-        await().atMost(TIMEOUT).during(Duration.ofMillis(200)).until(() -> store.getResidentBytes() == 8 * MIB);
-        store.setResidentLimit(8 * MIB);
+        await().atMost(TIMEOUT).during(Duration.ofMillis(200)).until(() -> store.getResidentBytes() == 4 * MIB);
+        store.setResidentLimit(4 * MIB);
 
-        driver.verifyChunks(store, driver.writeChunks(store, 8, MIB));
+        driver.verifyChunks(store, driver.writeChunks(store, 4, MIB));
 
-        assertThat(TestMount.measureDiskUsage(directory) - initialBytes).isEqualTo(8 * MIB);
+        assertThat(TestMount.measureDiskUsage(directory) - initialBytes).isEqualTo(4 * MIB);
     }
 
     @Test
