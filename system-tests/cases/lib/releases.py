@@ -13,5 +13,6 @@ def build_release(commit=RELEASE_0_2_0, module="cli"):
         return os.environ["SPONGEPOOL_OLD_HOME"]
     home = tempfile.mkdtemp(prefix="release")
     atexit.register(shutil.rmtree, home)
-    run_shell(f"git archive {commit} | tar -x -C {home} && cd {home} && mvn -B -o -q -Dquick -DskipTests package -pl {module} -am")
+    # Maven writes terminal codes without a line break to standard error, even in batch mode.
+    run_shell(f"git archive {commit} | tar -x -C {home} && cd {home} && mvn -B -o -q -Dquick -DskipTests package -pl {module} -am 2>&1")
     return home

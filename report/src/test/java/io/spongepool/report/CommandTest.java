@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spongepool.node.cluster.Launcher;
+import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -41,6 +42,14 @@ class CommandTest {
                 .contains("spark3-plain root finished 15.9 s 100.5 MiB ~0.0 s 2 of 7 50.3 MiB 10.2x")
                 .contains("plain-spongepool 78.4 MiB 56.5 MiB 0 B 0 B 1.0 s 0")
                 .contains("~ marks an estimate");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SPONGEPOOL_JAVA_OPTS,G1", "SPONGEPOOL_JAVA_OPTS,Serial", "JAVA_TOOL_OPTIONS,G1"})
+    void runsWithAnotherCollector(String variable, String collector) throws IOException {
+        String assignment = variable + "=-XX:+Use" + collector + "GC";
+        assertThat(Commands.runCommand("env", assignment, Launcher.getScript(), "report", SPARK_PLAIN))
+                .contains("spark3-plain");
     }
 
     @Test

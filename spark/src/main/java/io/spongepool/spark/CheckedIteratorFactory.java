@@ -1,10 +1,7 @@
 package io.spongepool.spark;
 
 import io.spongepool.adapter.FailureRecord;
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.Constructor;
-import java.util.Objects;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import scala.collection.Iterator;
@@ -25,11 +22,11 @@ final class CheckedIteratorFactory extends ClassValue<Constructor<?>> {
 
     @Override
     protected Constructor<?> computeValue(Class<?> iteratorClass) {
-        try (InputStream classFile = CheckedIterator.class.getResourceAsStream("CheckedIterator.class")) {
+        try {
             return new CopyLoader()
-                    .defineCopy(new ClassReader(Objects.requireNonNull(classFile)))
+                    .defineCopy(SparkAgent.getCheckedIteratorClassFile())
                     .getConstructor(Iterator.class, FailureRecord.class);
-        } catch (IOException | ReflectiveOperationException e) {
+        } catch (ReflectiveOperationException e) {
             throw new LinkageError("Spongepool cannot define a wrapper for " + iteratorClass, e);
         }
     }

@@ -1,6 +1,11 @@
 package io.spongepool.spark;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spongepool.agent.JobProcess;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -31,6 +36,21 @@ class Spark3Test extends AbstractSparkTest {
     @Override
     protected List<String> readEngineJars() throws IOException {
         return readClassPath("runtime-3.5/target/classpath");
+    }
+
+    @Test
+    void runsFirstTaskAfterAgentJarIsDeleted() throws IOException {
+        Path jar = Files.copy(
+                Path.of(System.getProperty("agent.jar")), createJobDirectory().resolve("agent.jar"));
+        List<String> options = List.of("-javaagent:" + jar + "=" + getOwner().getSocket());
+        try (JobProcess job = startJob("idle-executor", options, List.of())) {
+            job.waitForBarrier();
+            Files.delete(jar);
+            job.releaseBarrier();
+            assertThat(job.waitForResults()).singleElement().asString().endsWith("3");
+            assertThat(job.findLogLines("Spongepool is")).isEmpty();
+            assertThat(job.findLogLines("Lost task")).isEmpty();
+        }
     }
 
     @Test

@@ -87,6 +87,12 @@ public final class SparkJobs {
                 return runChainedOperators(spark).toString();
             case "barrier":
                 return runSingleTaskSort(spark, attemptNumber -> JobBarrier.awaitRelease(arguments[1]));
+            case "idle-executor":
+                while (spark.sparkContext().statusTracker().getExecutorInfos().length < 2) {
+                    Thread.sleep(100);
+                }
+                JobBarrier.awaitRelease(arguments[1]);
+                return Long.toString(spark.range(3).toJavaRDD().distinct().count());
             case "barrier-stage":
                 return Long.toString(sortPayloads(spark, BARRIER_JOB_ROWS)
                         .rdd()

@@ -184,16 +184,25 @@ public final class ScenarioProperties {
     }
 
     private static String normalizeValue(String key, String text) {
-        // Quotes and comments in a command are for bash to interpret.
-        boolean isCommand = key.endsWith("job.prepare") || key.endsWith("job.command");
-        return isCommand ? text.strip() : PropertiesFile.normalizeValue(text);
+        return isCommand(key) ? text.strip() : PropertiesFile.normalizeValue(text);
+    }
+
+    /** Quotes and comments in a command are for bash to interpret. */
+    private static boolean isCommand(String key) {
+        return key.endsWith("job.prepare") || key.endsWith("job.command");
     }
 
     private static Map<String, String> readValues(String source) throws IOException {
         Map<String, String> values = new TreeMap<>();
-        PropertiesFile.parseEntries(readText(source), (key, text) -> {
+        String content = readText(source);
+        PropertiesFile.parseEntries(content, (key, text) -> {
             if (values.put(key, normalizeValue(key, text)) != null) {
                 throw new IllegalArgumentException(source + ": scenario key " + key + " is set twice");
+            }
+        });
+        PropertiesFile.parseEntries(PropertiesFile.removeComments(content), (key, text) -> {
+            if (!isCommand(key)) {
+                values.put(key, normalizeValue(key, text));
             }
         });
         if (Files.isRegularFile(Path.of(source))) {

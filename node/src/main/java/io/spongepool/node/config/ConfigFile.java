@@ -37,7 +37,8 @@ public final class ConfigFile {
         ConfigFile result = new ConfigFile();
         try {
             PropertiesFile.parseEntries(
-                    text, (key, value) -> result.addValue(key, PropertiesFile.normalizeValue(value)));
+                    PropertiesFile.removeComments(text),
+                    (key, value) -> result.addValue(key, PropertiesFile.normalizeValue(value)));
         } catch (IllegalArgumentException e) {
             result.errors.add(String.valueOf(e.getMessage()));
         }

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 /** Finds the values that differ between machines, so that one configuration file serves a fleet. */
 final class HostProbe {
     private static final int COMMAND_TIMEOUT_SECONDS = 10;
+    private static final long MAX_USER_ID = 0xFFFF_FFFEL;
     private static final long BYTES_PER_MEGABIT = 125_000;
     private static final long MIN_VIRTUAL_DEVICE_MEGABITS = 1000;
 
@@ -81,8 +82,8 @@ final class HostProbe {
 
     /** Asks {@code id}, which also knows the users of a directory service. */
     static int resolveUserId(String user) throws ConfigException {
-        return (int) Long.parseLong(
-                user.matches("\\d{1,9}|[1-3]\\d{9}") ? user : runCommand(Settings.ADMIN_USERS, "id", "-u", "--", user));
+        boolean numeric = user.matches("\\d{1,10}") && Long.parseLong(user) <= MAX_USER_ID;
+        return Integer.parseUnsignedInt(numeric ? user : runCommand(Settings.ADMIN_USERS, "id", "-u", "--", user));
     }
 
     private static String runCommand(Setting<?> setting, String... command) throws ConfigException {

@@ -59,7 +59,7 @@ public final class Parsers {
     static long parseRate(String text) {
         // "10g" could be a 10 Gbit/s link or 10 GiB/s, which is 8.6 times as much.
         if (text.matches("(?i)[\\d.]+\\h*[kmgt]")) {
-            throw new IllegalArgumentException("'" + text + "' could mean bits or bytes; write 10 Gbit/s or 150 MiB/s");
+            throw Units.createAmbiguityError(text);
         }
         return checkRange(text, Units.parseRate(text), 64L << 10, 1L << 40, limit -> Units.formatSize(limit) + "/s");
     }
@@ -86,6 +86,21 @@ public final class Parsers {
                     text, "a name of 1 to " + MAX_NAME_LENGTH + " ASCII characters without spaces");
         }
         return text;
+    }
+
+    /** A placeholder in a fleet's file would put all its nodes on one machine, where they hold no chunks for each other. */
+    static String parseMachineId(String text) {
+        if (text.equalsIgnoreCase(Setting.NONE) || text.contains("$")) {
+            throw Units.createSyntaxError(text, "a name of one machine; write auto to use the host name");
+        }
+        return parseName(text);
+    }
+
+    static String parseSeed(String text) {
+        if (text.equalsIgnoreCase(Setting.AUTO)) {
+            throw Units.createSyntaxError(text, "a host; list the seeds, or write none for a node that works alone");
+        }
+        return parseAddress(text);
     }
 
     static String parseHost(String text) {

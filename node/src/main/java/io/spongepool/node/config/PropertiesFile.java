@@ -10,10 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 
 /** The syntax that configuration and scenario files share. */
 public final class PropertiesFile {
     private static final int MAX_FILE_BYTES = 64 << 10;
+    private static final Pattern CONTINUATION = Pattern.compile("(?<!\\\\)(?:\\\\\\\\)*+\\\\$");
+
+    /** Group 1 precedes the comment: nothing, a space, or the key and its separator. */
+    private static final Pattern COMMENT = Pattern.compile("(^\\h*+[\\w.-]++\\h*+[=:]|^|\\h)#.*");
 
     private PropertiesFile() {}
 
@@ -38,6 +43,21 @@ public final class PropertiesFile {
         } catch (CharacterCodingException e) {
             throw new ConfigException(file + " is not UTF-8 text; save it as UTF-8", e);
         }
+    }
+
+    /** Ends each comment with its line, where {@link Properties} would join it with the rest of a continued value. */
+    public static String removeComments(String text) {
+        StringBuilder result = new StringBuilder();
+        boolean inValue = false;
+        for (String line : text.lines().toList()) {
+            if (!inValue && line.stripLeading().matches("[#!].*")) {
+                continue;
+            }
+            inValue = CONTINUATION.matcher(line).find();
+            result.append(COMMENT.matcher(line).replaceFirst(inValue ? "$1\\\\" : "$1"))
+                    .append('\n');
+        }
+        return result.toString();
     }
 
     /** Passes each key and value to {@code action}, including the repeated keys that {@link Properties} would drop. */

@@ -32,7 +32,7 @@ public final class Settings {
     public static final Setting<List<String>> CLUSTER_SEEDS = defineSetting(
             "cluster.seeds",
             NONE,
-            createListParser(Parsers::parseAddress, 16),
+            createListParser(Parsers::parseSeed, 16),
             "The nodes that act as trackers: up to 16 of `host` or `host:port`, separated by commas. List about three, in different racks. Without seeds the node works alone.");
     public static final Setting<Duration> CLUSTER_REPORT_INTERVAL = defineSetting(
             "cluster.report-interval",
@@ -61,7 +61,7 @@ public final class Settings {
     public static final Setting<String> MACHINE_ID = defineSetting(
             "machine.id",
             AUTO,
-            NAME,
+            Parsers::parseMachineId,
             "The failure domain: no two chunks of a stripe go to nodes with the same id. `auto` is `node.host` if that is set, and the current host name otherwise. Nodes in containers or virtual machines on one physical machine must share an id.");
     public static final Setting<String> RACK_ID = defineSetting(
             "rack.id",

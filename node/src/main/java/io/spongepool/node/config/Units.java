@@ -15,6 +15,10 @@ public final class Units {
     private static final Pattern SIZE = compileQuantity(BYTE_UNIT);
     private static final Pattern BYTE_RATE = compileQuantity(BYTE_UNIT + "(?:/s|/sec|ps)?");
     private static final Pattern BIT_RATE = compileQuantity("([kmgt])?(?:bits?(?:/s|/sec)?|(?-i:b)(?:/s|/sec|ps))");
+
+    /** {@code 10 Gb} is how links are named, and {@code 150mb} how Hadoop's sizes are written. */
+    private static final Pattern AMBIGUOUS_RATE = compileQuantity("[kmgt](?-i:b)");
+
     private static final Pattern DURATION = compileQuantity("([a-z]+)");
 
     private Units() {}
@@ -26,6 +30,9 @@ public final class Units {
 
     /** Returns bytes per second. Prefixes of bytes are binary and prefixes of bits are decimal. */
     public static long parseRate(String text) {
+        if (AMBIGUOUS_RATE.matcher(text).matches()) {
+            throw createAmbiguityError(text);
+        }
         Matcher bitRate = BIT_RATE.matcher(text);
         return bitRate.matches()
                 ? applyPrefix(bitRate, 1000) / Byte.SIZE
@@ -60,6 +67,11 @@ public final class Units {
 
     static IllegalArgumentException createSyntaxError(String text, String expected) {
         return new IllegalArgumentException("'" + text + "' is not " + expected);
+    }
+
+    static IllegalArgumentException createAmbiguityError(String rateText) {
+        return new IllegalArgumentException(
+                "'" + rateText + "' could mean bits or bytes; write 10 Gbit/s or 150 MiB/s");
     }
 
     private static Pattern compileQuantity(String unit) {

@@ -25,10 +25,12 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** A single-use CA whose key is never stored. Only this class uses Bouncy Castle, and a node does not load it. */
 final class CertificateIssuer {
+    static final String AUTHORITY_NAME_PREFIX = "CN=Spongepool CA ";
+
     private static final Duration VALIDITY = Duration.ofDays(3650);
     private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
 
-    private final X500Name authorityName = new X500Name("CN=Spongepool CA " + UUID.randomUUID());
+    private final X500Name authorityName = new X500Name(AUTHORITY_NAME_PREFIX + UUID.randomUUID());
     private final KeyPair authorityKeys;
     private final Instant issueTime;
 

@@ -6,13 +6,11 @@ import static io.spongepool.node.security.Credentials.TRUSTED_FILE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
-import javax.security.auth.x500.X500Principal;
 
 /**
  * Generates and rotates a cluster's credential directory. Nodes that are one rotation step apart accept each other, so
@@ -37,21 +35,26 @@ public final class CredentialFiles {
                     Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
         }
         CertificateIssuer.issueCredentials(directory.resolve(NODE_FILE), Instant.now());
-        trustOnlyActiveAuthority(directory);
+        PemFile.writeFile(
+                directory.resolve(TRUSTED_FILE), null, List.of(readSelfSignedAuthority(directory.resolve(NODE_FILE))));
     }
 
     /** Step 1: generates the next credentials and trusts their CA as well. Idempotent. */
     public static void prepareRotation(Path directory) throws IOException {
         List<X509Certificate> authorities = PemFile.readCertificates(directory.resolve(TRUSTED_FILE));
         Path nextFile = directory.resolve(NEXT_FILE);
-        if (!hasPreparedCredentials(directory)) {
-            CertificateIssuer.issueCredentials(nextFile, Instant.now());
+        if (hasPreparedCredentials(directory)) {
+            return;
         }
+        if (isOperatorFile(nextFile)) {
+            throw new IOException(nextFile + " is from your own CA. To use it, append that CA to " + TRUSTED_FILE
+                    + ". To generate credentials instead, remove it");
+        }
+        CertificateIssuer.issueCredentials(nextFile, Instant.now());
         PemFile.writeFile(
                 directory.resolve(TRUSTED_FILE),
                 null,
-                Stream.concat(authorities.stream(), Stream.of(readAuthority(nextFile)))
-                        .distinct()
+                Stream.concat(authorities.stream(), Stream.of(readSelfSignedAuthority(nextFile)))
                         .toList());
     }
 
@@ -60,12 +63,14 @@ public final class CredentialFiles {
         Path nextFile = directory.resolve(NEXT_FILE);
         if (!hasPreparedCredentials(directory)) {
             throw new IOException("No rotation is prepared: " + nextFile
-                    + (Files.exists(nextFile) ? " is left from an earlier rotation" : " does not exist"));
+                    + (Files.exists(nextFile)
+                            ? " is left from an earlier rotation, or is not from a new last CA in " + TRUSTED_FILE
+                            : " does not exist"));
         }
         Credentials.load(nextFile, directory.resolve(TRUSTED_FILE));
-        // A copy from another worker may belong to the user who made it.
-        PemFile.copyAccessRights(directory.resolve(NODE_FILE), nextFile, true);
-        Files.move(nextFile, directory.resolve(NODE_FILE), StandardCopyOption.ATOMIC_MOVE);
+        // A rename would lose the access rights of node.pem.
+        PemFile.writeFile(directory.resolve(NODE_FILE), PemFile.readKey(nextFile), PemFile.readCertificates(nextFile));
+        Files.delete(nextFile);
     }
 
     /** Step 3: trusts only the CA of the active credentials, and returns whether that removed another. Idempotent. */
@@ -76,8 +81,13 @@ public final class CredentialFiles {
             throw new IOException("The rotation in " + directory + " is prepared but not activated: " + NODE_FILE
                     + " is not from the last CA in " + TRUSTED_FILE);
         }
-        trustOnlyActiveAuthority(directory);
-        Files.deleteIfExists(directory.resolve(NEXT_FILE));
+        X509Certificate authority =
+                activeIndex >= 0 ? authorities.get(activeIndex) : readSelfSignedAuthority(directory.resolve(NODE_FILE));
+        boolean nextFileKept = isOperatorFile(directory.resolve(NEXT_FILE));
+        PemFile.writeFile(directory.resolve(TRUSTED_FILE), null, List.of(authority));
+        if (!nextFileKept) {
+            Files.deleteIfExists(directory.resolve(NEXT_FILE));
+        }
         return authorities.size() > 1;
     }
 
@@ -94,23 +104,25 @@ public final class CredentialFiles {
                 && findAuthorityIndex(directory.resolve(NODE_FILE), authorities) != lastIndex;
     }
 
-    /** Returns the index of the last of {@code authorities} that has issued a certificate in {@code file}, or -1. */
     private static int findAuthorityIndex(Path file, List<X509Certificate> authorities) throws IOException {
-        List<X500Principal> subjects = authorities.stream()
-                .map(X509Certificate::getSubjectX500Principal)
-                .toList();
+        return Certificates.findAuthorityIndex(PemFile.readCertificates(file), authorities);
+    }
+
+    /** Returns whether {@code file} exists and was not generated by this class. Its key may have no other copy. */
+    private static boolean isOperatorFile(Path file) throws IOException {
+        return Files.exists(file)
+                && !PemFile.readCertificates(file)
+                        .get(0)
+                        .getIssuerX500Principal()
+                        .getName()
+                        .startsWith(CertificateIssuer.AUTHORITY_NAME_PREFIX);
+    }
+
+    private static X509Certificate readSelfSignedAuthority(Path file) throws IOException {
         return PemFile.readCertificates(file).stream()
-                .mapToInt(certificate -> subjects.lastIndexOf(certificate.getIssuerX500Principal()))
-                .max()
-                .orElse(-1);
-    }
-
-    private static void trustOnlyActiveAuthority(Path directory) throws IOException {
-        PemFile.writeFile(directory.resolve(TRUSTED_FILE), null, List.of(readAuthority(directory.resolve(NODE_FILE))));
-    }
-
-    private static X509Certificate readAuthority(Path file) throws IOException {
-        List<X509Certificate> chain = PemFile.readCertificates(file);
-        return chain.get(chain.size() - 1);
+                .filter(certificate -> Certificates.isSignedBy(certificate, certificate))
+                .findFirst()
+                .orElseThrow(() -> new IOException(
+                        "No CA in " + TRUSTED_FILE + " has signed " + file + "; append the CA that has"));
     }
 }

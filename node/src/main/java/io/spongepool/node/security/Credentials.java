@@ -93,9 +93,12 @@ public final class Credentials {
                         parameters);
     }
 
+    /** A handshake selects the node's certificate by its issuer, so trusting that certificate alone is not enough. */
     private List<X509Certificate> listUntrustedCertificates() {
+        X509Certificate leaf = chain.get(0);
         return chain.stream()
-                .takeWhile(certificate -> !authorities.contains(certificate))
+                .takeWhile(certificate -> !authorities.contains(certificate)
+                        || (certificate.equals(leaf) && !Certificates.isSignedBy(leaf, leaf)))
                 .toList();
     }
 

@@ -87,22 +87,30 @@ final class PemFile {
         return blocks;
     }
 
-    /** Replaces {@code file} atomically. It keeps its owner, group and mode. A new file gets those of {@code node.pem}, or else mode 0600 and the owner of its directory. */
+    /**
+     * Replaces {@code file} atomically. It keeps its owner, group, mode and ACL. A new file gets those of {@code node.pem},
+     * or else mode 0600 and the owner of its directory.
+     */
     static void writeFile(Path file, @Nullable PrivateKey key, List<X509Certificate> certificates) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling(".");
-        Path temporaryFile = Files.createTempFile(
-                directory,
-                "pem",
-                ".tmp",
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        // Its mode is 0700, so no other user opens the file before that has its final access rights.
+        Path temporaryDirectory = Files.createTempDirectory(directory, "pem");
+        Path temporaryFile = temporaryDirectory.resolve("new.pem");
         try {
             StringBuilder text = new StringBuilder(key == null ? "" : formatBlock(KEY_LABEL, key.getEncoded()));
             for (X509Certificate certificate : certificates) {
                 text.append(formatBlock(CERTIFICATE_LABEL, certificate.getEncoded()));
             }
-            Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             // A rotation by root must leave the files readable by the node's user.
             Path reference = Files.exists(file) ? file : file.resolveSibling(Credentials.NODE_FILE);
+            if (Files.exists(reference)) {
+                // This is the JDK's only way to copy a POSIX ACL.
+                Files.copy(reference, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES);
+            } else {
+                Files.createFile(temporaryFile);
+            }
+            Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-------"));
+            Files.writeString(temporaryFile, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
             if (Files.exists(reference)) {
                 copyAccessRights(reference, temporaryFile, key != null);
             } else {
@@ -113,11 +121,12 @@ final class PemFile {
             throw new IOException("Cannot encode a certificate for " + file, e);
         } finally {
             Files.deleteIfExists(temporaryFile);
+            Files.delete(temporaryDirectory);
         }
     }
 
     /** Copies the owner, group and mode, except that other users cannot read a {@code target} that {@code hasKey}. */
-    static void copyAccessRights(Path reference, Path target, boolean hasKey) throws IOException {
+    private static void copyAccessRights(Path reference, Path target, boolean hasKey) throws IOException {
         PosixFileAttributes attributes = Files.readAttributes(reference, PosixFileAttributes.class);
         Set<PosixFilePermission> permissions = new HashSet<>(attributes.permissions());
         if (hasKey) {

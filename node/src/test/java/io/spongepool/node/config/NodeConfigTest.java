@@ -45,7 +45,11 @@ final class NodeConfigTest {
             strings = {
                 "memory.size=4g\ndisk.directories=/a,/disk b",
                 "\uFEFFmemory.size = 4 GiB \r\n\r\n  disk.directories = /a/, /disk b,\r\n",
-                "memory.size:\u00A0\"4G\"\ndisk.directories=/a,\\\n  /disk b # two disks"
+                "memory.size:\u00A0\"4G\"\ndisk.directories=/a,\\\n  /disk b # two disks",
+                "memory.size=4g\ndisk.directories=/a, \\\n  # /failed, \\\n  /disk b",
+                "memory.size=4g\r\ndisk.directories=/a,\\\r\n#/failed,\\\r\n/disk b",
+                "disk.directories=#/failed, \\\n  /a, # first \\\n  /disk b,\\\n  # /last\nmemory.size=4g",
+                "# A comment \\\nmemory.size=4g\ndisk.directories=/a,/disk b"
             })
     void readsEquivalentSpellings(String text) throws IOException {
         NodeConfig config = loadConfig(text);
@@ -65,6 +69,10 @@ final class NodeConfigTest {
             stripe.width=17|stripe.width: '17' is not between 1 and 16
             lease.duration=45|lease.duration: '45' is not a duration
             network.link-rate=10g|network.link-rate: '10g' could mean bits or bytes
+            network.link-rate=10 Gb|network.link-rate: '10 Gb' could mean bits or bytes
+            machine.id=None|machine.id: 'None' is not a name
+            machine.id=${HOSTNAME}|machine.id: '${HOSTNAME}' is not a name
+            cluster.seeds=auto|cluster.seeds: 'auto' is not a host
             tls.enabled=ture|tls.enabled: 'ture' is not true or false
             cluster.seeds=a:70000|cluster.seeds: '70000' is not between 1 and 65535
             cluster.seeds=a b|cluster.seeds: 'a b' is not host or host:port
@@ -102,6 +110,7 @@ final class NodeConfigTest {
     @Test
     void resolvesAdministratorsByNameOrNumber() throws IOException {
         assertThat(loadConfig("admin.users=root, 1234").getAdminUserIds()).containsExactlyInAnyOrder(0, 1234);
+        assertThat(loadConfig("admin.users=4000000002").getAdminUserIds()).containsExactly((int) 4_000_000_002L);
         assertThatThrownBy(() -> loadConfig("admin.users=no-such-user"))
                 .hasMessageContainingAll("admin.users", "no-such-user");
     }

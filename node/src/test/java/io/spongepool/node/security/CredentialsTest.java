@@ -2,18 +2,22 @@ package io.spongepool.node.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.jna.NativeLibrary;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -148,6 +152,81 @@ class CredentialsTest {
         }
     }
 
+    @Test
+    void rotationKeepsAccessControlList() throws IOException {
+        // Version 2, then user::rw-, user:990:r--, group::---, mask::r-- and other::---.
+        byte[] expected = HexFormat.of()
+                .parseHex("02000000" + "01000600ffffffff" + "02000400de030000" + "04000000ffffffff" + "10000400ffffffff"
+                        + "20000000ffffffff");
+        NativeLibrary libc = NativeLibrary.getInstance("c");
+        Object[] arguments = {nodeFile.toString(), "system.posix_acl_access", expected, (long) expected.length, 0};
+        assumeTrue(libc.getFunction("setxattr").invokeInt(arguments) == 0, "The file system has no ACLs");
+        rotateCredentials();
+        byte[] actual = new byte[expected.length];
+        arguments[2] = actual;
+        assertThat(libc.getFunction("getxattr").invokeLong(arguments)).isEqualTo(expected.length);
+        assertThat(actual).isEqualTo(expected);
+    }
+
+    @Test
+    void finishKeepsAuthorityThatIsNotInNodeFile() throws Exception {
+        KeyPair keys = generateKeys();
+        X509Certificate root = createCertificate("CN=root", "CN=root", 9, keys);
+        X509Certificate leaf = createCertificate("CN=root", "CN=node", 9, keys);
+        Path trustedFile = directory.resolve("trusted.pem");
+        PemFile.writeFile(nodeFile, keys.getPrivate(), List.of(leaf));
+        assertThatIOException()
+                .isThrownBy(() -> CredentialFiles.finishRotation(directory))
+                .withMessageContaining("has signed");
+
+        X509Certificate previousRoot = createCertificate("CN=root", "CN=root", 9, generateKeys());
+        PemFile.writeFile(trustedFile, null, List.of(root, previousRoot));
+        assertThatIOException()
+                .isThrownBy(() -> CredentialFiles.finishRotation(directory))
+                .withMessageContaining("not activated");
+        PemFile.writeFile(trustedFile, null, List.of(previousRoot, root));
+        assertThat(CredentialFiles.finishRotation(directory)).isTrue();
+        assertThat(PemFile.readCertificates(trustedFile)).containsExactly(root);
+    }
+
+    @Test
+    void refusesTrustedFileWithOnlyTheNodeCertificate() throws IOException {
+        PemFile.writeFile(
+                directory.resolve("trusted.pem"),
+                null,
+                PemFile.readCertificates(nodeFile).subList(0, 1));
+        assertLoadFails("not valid under the CAs");
+    }
+
+    @Test
+    void rotationKeepsAndUsesNextCredentialsOfOwnAuthority() throws Exception {
+        KeyPair keys = generateKeys();
+        X509Certificate root = createCertificate("CN=root", "CN=root", 9, keys);
+        X509Certificate leaf = createCertificate("CN=root", "CN=node", 9, keys);
+        Path nextFile = directory.resolve("next.pem");
+        Path trustedFile = directory.resolve("trusted.pem");
+        PemFile.writeFile(nextFile, keys.getPrivate(), List.of(leaf));
+        assertThatIOException()
+                .isThrownBy(() -> CredentialFiles.prepareRotation(directory))
+                .withMessageContaining("next.pem is from your own CA");
+        CredentialFiles.finishRotation(directory);
+
+        List<X509Certificate> authorities =
+                List.of(PemFile.readCertificates(trustedFile).get(0), root);
+        PemFile.writeFile(trustedFile, null, authorities);
+        CredentialFiles.prepareRotation(directory);
+        assertThat(PemFile.readCertificates(trustedFile)).isEqualTo(authorities);
+        rotateCredentials();
+        assertThat(PemFile.readCertificates(nodeFile)).containsExactly(leaf);
+        assertThat(PemFile.readCertificates(trustedFile)).containsExactly(root);
+    }
+
+    private static KeyPair generateKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(256);
+        return generator.generateKeyPair();
+    }
+
     private void rotateCredentials() throws IOException {
         CredentialFiles.prepareRotation(directory);
         CredentialFiles.activateRotation(directory);
@@ -157,9 +236,7 @@ class CredentialsTest {
     @ParameterizedTest
     @CsvSource({"900,800,5", "900,5,700", "5,800,700"})
     void expiresWithTheFirstCertificateOfTheChain(int rootDays, int intermediateDays, int nodeDays) throws Exception {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(256);
-        KeyPair keys = generator.generateKeyPair();
+        KeyPair keys = generateKeys();
         PemFile.writeFile(
                 directory.resolve("trusted.pem"),
                 null,

@@ -56,6 +56,24 @@ class StartupEnvironmentTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {8, 11})
+    void namesTheRequiredJavaVersion(int version) {
+        String variable = "JAVA_HOME=" + TestJdks.getHome(version);
+        assertThatIOException()
+                .isThrownBy(() -> Commands.runCommand("env", variable, Launcher.getScript(), "--help"))
+                .withMessageContainingAll("is Java " + version + ";", "JDK 17");
+    }
+
+    @Test
+    void namesTheCauseIfInstallationPathHasColon() throws IOException {
+        Path script = Files.createDirectories(directory.resolve("a:b/bin")).resolve("spongepool");
+        Files.copy(Launcher.getScript(), script);
+        assertThatIOException()
+                .isThrownBy(() -> Commands.runCommand("bash", script, "--help"))
+                .withMessageContaining("contains ':'");
+    }
+
     @Test
     void loadsNativeLibrariesDespiteNoexecTemporaryDirectory() throws Exception {
         Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
