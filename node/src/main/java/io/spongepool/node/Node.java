@@ -98,7 +98,11 @@ final class Node {
         MemoryDirectoryAccess.restoreMode(memoryDirectory);
         DirectoryLock lock = registerResource(new DirectoryLock(memoryDirectory));
         lock.ensureLocked();
+        config.getLookups().keepFileCurrent();
         Optional<LogSummary> logSummary = new LogLocator(config).prepareLog();
+        TlsRecord tlsRecord = new TlsRecord(config, credentials);
+        tlsRecord.checkChange(logSummary);
+        tlsRecord.restoreFile();
         identity = new NodeIdentity(config);
         OomScore.preferThisProcess();
 
@@ -234,6 +238,7 @@ final class Node {
                 List.of(
                         lock::ensureLocked,
                         identity::restoreFile,
+                        tlsRecord::restoreFile,
                         addressFile::restoreFile,
                         ownerFile::restoreFile,
                         seedFile::restoreFile,

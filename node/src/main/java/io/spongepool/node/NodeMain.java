@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,9 @@ public final class NodeMain {
     private static final NonBlockingLogStream LOG_STREAM =
             new NonBlockingLogStream(new FileOutputStream(FileDescriptor.err));
 
+    private static volatile @Nullable Node startedNode;
+    private static volatile boolean startAborted;
+
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -38,24 +42,37 @@ public final class NodeMain {
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> haltAfterError(error));
         try {
+            Runtime.getRuntime().addShutdownHook(new Thread(NodeMain::stopAndHalt, "spongepool-stop"));
+        } catch (IllegalStateException e) {
+            // The signal has arrived already.
+            stopAndHalt();
+        }
+        try {
             Node node = new Node(
                     NodeConfig.loadForStart(Path.of(arguments.length == 0 ? NodeConfig.DEFAULT_FILE : arguments[0])),
                     NodeMain::haltAfterError);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndHalt(node), "spongepool-stop"));
+            startedNode = node;
             node.announceReady();
         } catch (IOException e) {
             System.err.println("spongepool: " + DisplayText.describeError(e));
             LOG_STREAM.waitUntilWritten(LOG_FLUSH_TIMEOUT);
-            System.exit(1);
+            Runtime.getRuntime().halt(1);
         }
         Thread.currentThread().join();
     }
 
     /** Exits with code 0, where the JVM would report the signal. */
-    private static void stopAndHalt(Node node) {
+    private static void stopAndHalt() {
         try {
-            node.stopGracefully();
-            DirectoryLock.abandonAllLocks();
+            Node node = startedNode;
+            if (node == null) {
+                // The stores survive SIGKILL at any point of a start, so they survive this too.
+                startAborted = true;
+                LOG.info("Stopped during the start");
+            } else {
+                node.stopGracefully();
+                DirectoryLock.abandonAllLocks();
+            }
             LOG_STREAM.waitUntilWritten(LOG_FLUSH_TIMEOUT);
             Runtime.getRuntime().halt(0);
         } catch (Exception e) {
@@ -65,6 +82,10 @@ public final class NodeMain {
 
     /** After an unexpected error the state in memory is suspect. A restart recovers from the metadata log. */
     private static void haltAfterError(Throwable error) {
+        if (startAborted) {
+            // Libraries cannot register files for deletion once the JVM shuts down.
+            Runtime.getRuntime().halt(0);
+        }
         try {
             LOG.error("Exiting after an unexpected error", error);
             LOG_STREAM.waitUntilWritten(ERROR_FLUSH_TIMEOUT);

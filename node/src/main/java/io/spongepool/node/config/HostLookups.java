@@ -116,12 +116,28 @@ public final class HostLookups {
         results.put(RACK_KEY, self.rack());
         results.put(MACHINE_KEY, self.machineId());
         if (file.writeEntries(results) && !fileTouched) {
-            try {
-                Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
-                fileTouched = true;
-            } catch (IOException e) {
-                LOG.debug("Cannot set the modification time of {}", path, e);
-            }
+            touchFile();
+        }
+    }
+
+    /** Returns whether the previous process has written the state files that release 0.2.0 lacks. */
+    public boolean isFileCurrent() {
+        return fileCurrent;
+    }
+
+    /** Call it after taking the lock, whose newer file would otherwise make a refused start look like that of 0.2.0. */
+    public synchronized void keepFileCurrent() {
+        if (fileCurrent) {
+            touchFile();
+        }
+    }
+
+    private void touchFile() {
+        try {
+            Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
+            fileTouched = true;
+        } catch (IOException e) {
+            LOG.debug("Cannot set the modification time of {}", path, e);
         }
     }
 

@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
@@ -20,6 +21,7 @@ import java.security.interfaces.ECKey;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -114,6 +116,31 @@ public final class Credentials {
         return Stream.concat(path.stream(), authority.stream())
                 .map(certificate -> certificate.getNotAfter().toInstant())
                 .reduce(chain.get(0).getNotAfter().toInstant(), BinaryOperator.minBy(Comparator.naturalOrder()));
+    }
+
+    /** Returns the public part of these credentials, for {@link #conflictsWith}. */
+    public Map<String, String> exportCertificates() throws IOException {
+        return Map.of(
+                NODE_FILE, PemFile.formatCertificates(chain), TRUSTED_FILE, PemFile.formatCertificates(authorities));
+    }
+
+    /**
+     * Returns whether a node with these credentials and one with the {@code exported} ones would reject each other. Credentials
+     * that are malformed or have expired conflict with none, since no node runs with them.
+     */
+    public boolean conflictsWith(Map<String, String> exported) {
+        try {
+            List<X509Certificate> otherChain = PemFile.parseCertificates(exported.getOrDefault(NODE_FILE, ""));
+            List<X509Certificate> otherAuthorities = PemFile.parseCertificates(exported.getOrDefault(TRUSTED_FILE, ""));
+            if (otherChain.isEmpty()) {
+                return false;
+            }
+            otherChain.get(0).checkValidity();
+            return Certificates.findAuthorityIndex(chain, otherAuthorities) < 0
+                    || Certificates.findAuthorityIndex(otherChain, authorities) < 0;
+        } catch (CertificateException e) {
+            return false;
+        }
     }
 
     public SslContext createServerContext() throws SSLException {

@@ -19,6 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -49,6 +50,27 @@ final class PemFile {
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(file + " contains a malformed certificate: " + e.getMessage(), e);
         }
+    }
+
+    /** Parses the result of {@link #formatCertificates}. */
+    static List<X509Certificate> parseCertificates(String text) throws CertificateException {
+        return CertificateFactory.getInstance("X.509")
+                .generateCertificates(new ByteArrayInputStream(text.getBytes(ISO_8859_1)))
+                .stream()
+                .map(X509Certificate.class::cast)
+                .toList();
+    }
+
+    static String formatCertificates(List<X509Certificate> certificates) throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (X509Certificate certificate : certificates) {
+            try {
+                text.append(formatBlock(CERTIFICATE_LABEL, certificate.getEncoded()));
+            } catch (CertificateException e) {
+                throw new IOException("Cannot encode the certificate of " + certificate.getSubjectX500Principal(), e);
+            }
+        }
+        return text.toString();
     }
 
     static PrivateKey readKey(Path file) throws IOException {
@@ -97,10 +119,8 @@ final class PemFile {
         Path temporaryDirectory = Files.createTempDirectory(directory, "pem");
         Path temporaryFile = temporaryDirectory.resolve("new.pem");
         try {
-            StringBuilder text = new StringBuilder(key == null ? "" : formatBlock(KEY_LABEL, key.getEncoded()));
-            for (X509Certificate certificate : certificates) {
-                text.append(formatBlock(CERTIFICATE_LABEL, certificate.getEncoded()));
-            }
+            String text =
+                    (key == null ? "" : formatBlock(KEY_LABEL, key.getEncoded())) + formatCertificates(certificates);
             // A rotation by root must leave the files readable by the node's user.
             Path reference = Files.exists(file) ? file : file.resolveSibling(Credentials.NODE_FILE);
             if (Files.exists(reference)) {
@@ -117,8 +137,6 @@ final class PemFile {
                 Files.setOwner(temporaryFile, Files.getOwner(directory));
             }
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        } catch (GeneralSecurityException e) {
-            throw new IOException("Cannot encode a certificate for " + file, e);
         } finally {
             Files.deleteIfExists(temporaryFile);
             Files.delete(temporaryDirectory);

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -146,6 +147,20 @@ class HostLookupsTest {
         assertThat(lookups.findPreviousRack()).isEmpty();
         assertThat(lookups.runRequiredQuery(Service.USER, "hdfs", FAILING_QUERY))
                 .isEmpty();
+    }
+
+    @Test
+    void trustsFileAfterRefusedStart() throws IOException {
+        runFirstStart();
+        for (String name : List.of("lookups", DirectoryLock.FILE_NAME)) {
+            Files.setLastModifiedTime(directory.resolve(name), FileTime.fromMillis(1000));
+        }
+        HostLookups refusedStart = createLookups();
+        try (DirectoryLock lock = new DirectoryLock(directory)) {
+            lock.ensureLocked();
+            refusedStart.keepFileCurrent();
+        }
+        assertThat(createLookups().findPreviousRack()).contains("/rack");
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
@@ -219,6 +220,24 @@ class CredentialsTest {
         rotateCredentials();
         assertThat(PemFile.readCertificates(nodeFile)).containsExactly(leaf);
         assertThat(PemFile.readCertificates(trustedFile)).containsExactly(root);
+    }
+
+    @Test
+    void conflictsOnlyWithCredentialsThatAreTwoStepsAway() throws IOException {
+        List<Credentials> steps = new ArrayList<>(List.of(Credentials.load(directory)));
+        CredentialFiles.prepareRotation(directory);
+        steps.add(Credentials.load(directory));
+        CredentialFiles.activateRotation(directory);
+        steps.add(Credentials.load(directory));
+        CredentialFiles.finishRotation(directory);
+        steps.add(Credentials.load(directory));
+        for (int first = 0; first < steps.size(); first++) {
+            for (int second = 0; second < steps.size(); second++) {
+                assertThat(steps.get(first).conflictsWith(steps.get(second).exportCertificates()))
+                        .as("steps %d and %d", first, second)
+                        .isEqualTo(Math.abs(first - second) > 1);
+            }
+        }
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {

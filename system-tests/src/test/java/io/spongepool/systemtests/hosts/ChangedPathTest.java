@@ -13,6 +13,7 @@ import io.spongepool.client.SpillOutputStream;
 import io.spongepool.client.SpillSession;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
+import io.spongepool.node.security.CredentialFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,11 +79,7 @@ class ChangedPathTest {
             SpillFile file = writeFile(session, 1, FILE_BYTES);
             // HELD_CHUNKS alone also counts a chunk that is still being written, and that of a test spill.
             await().atMost(Tasks.TIMEOUT).until(() -> cluster.getNode(0).getMetric("STAGING_BYTES") == 0);
-            for (LocalNode holder : cluster.getNodes()) {
-                if (holder.getMetric("LENT_BYTES") + holder.getMetric("HELD_DISK_BYTES") >= MIB) {
-                    node = holder;
-                }
-            }
+            node = findHolder();
             initialConfig = Files.readString(node.getConfigFile());
             node.kill();
             changePaths("memory.directory");
@@ -96,6 +93,40 @@ class ChangedPathTest {
         changePaths("memory.directory");
         node.start();
         assertThat(node.isRunning()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"tls.enabled, true", "tls.enabled, false", "tls.directory, true", "tls.directory, false"})
+    void refusesIncompatibleTlsWhileChunksDependOnPeers(String key, boolean owner) throws IOException {
+        cluster.close();
+        cluster = LocalCluster.builder(directory)
+                .setting(0, "disk.directories", "")
+                .start();
+        Path foreignDirectory = directory.resolve("foreign");
+        CredentialFiles.generate(foreignDirectory);
+        String changedLine = key + "=" + (key.equals("tls.enabled") ? "false" : foreignDirectory);
+        try (SpillSession session = Tasks.openSession(cluster.getNode(0))) {
+            SpillFile file = writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> cluster.getNode(0).getMetric("STAGING_BYTES") == 0);
+            node = owner ? cluster.getNode(0) : findHolder();
+            initialConfig = Files.readString(node.getConfigFile());
+            String changedConfig = initialConfig.replaceFirst("(?m)^" + key + "=.*", "") + changedLine;
+            node.kill();
+            Files.writeString(node.getConfigFile(), changedConfig);
+            // A supervisor repeats the start.
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThatIOException().isThrownBy(node::start).withMessageContainingAll(key, "would reject");
+            }
+            Files.writeString(node.getConfigFile(), initialConfig);
+            node.start();
+            verifyFile(file, 1, FILE_BYTES);
+
+            node.kill();
+            Files.writeString(node.getConfigFile(), changedConfig);
+            Files.delete(node.getMemoryDirectory().resolve("tls-state"));
+            node.start();
+            assertThat(node.isRunning()).isTrue();
+        }
     }
 
     /** That is the state after a start on a full tmpfs. */
@@ -275,6 +306,15 @@ class ChangedPathTest {
         Files.delete(node.getMemoryDirectory().resolve("paths"));
         Files.deleteIfExists(node.getDiskDirectory().resolve("paths"));
         Files.delete(Path.of(node.getSocket() + ".paths"));
+    }
+
+    private LocalNode findHolder() throws IOException {
+        for (LocalNode holder : cluster.getNodes()) {
+            if (holder.getMetric("LENT_BYTES") + holder.getMetric("HELD_DISK_BYTES") >= MIB) {
+                return holder;
+            }
+        }
+        throw new AssertionError("No node holds 1 MiB for another");
     }
 
     private void moveToOverflowFiles(String namePrefix) throws IOException {

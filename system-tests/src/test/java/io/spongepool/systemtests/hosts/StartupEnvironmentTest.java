@@ -75,6 +75,22 @@ class StartupEnvironmentTest {
     }
 
     @Test
+    void stopsWithoutErrorOnSigtermDuringStart() throws Exception {
+        try (LocalCluster cluster = createBuilder(List.of()).nodeCount(1).start()) {
+            LocalNode node = cluster.getNode(0);
+            node.stop();
+            // The node runs this script during its start.
+            Path script = Files.writeString(directory.resolve("rack"), "#!/bin/sh\nkill $PPID\nsleep 2\necho /rack\n");
+            assertThat(script.toFile().setExecutable(true)).isTrue();
+            String config = Files.readString(node.getConfigFile()).replaceFirst("(?m)^rack.id=.*", "");
+            Files.writeString(node.getConfigFile(), config + "rack.script=" + script);
+            assertThatIOException()
+                    .isThrownBy(node::start)
+                    .withMessageContainingAll("code 0", "Stopped during the start");
+        }
+    }
+
+    @Test
     void loadsNativeLibrariesDespiteNoexecTemporaryDirectory() throws Exception {
         Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
         try (LocalCluster cluster = createBuilder(createNoexecPrefix(temporaryDirectory))
