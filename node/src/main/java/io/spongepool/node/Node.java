@@ -204,6 +204,8 @@ final class Node {
             network.changeIdentity(self);
         };
         core.execute(() -> identity.updateWhenSafe(nodeCore::canChangeIdentity, identityChanger, core));
+        core.execute(() -> PreviousPortDismisser.startIfPortChanged(
+                identity.getNodeInfo().address(), config, admin.getCluster(), core));
         network.setConflictHandler((address, ipAddress) ->
                 identity.resolveConflict(address, ipAddress).ifPresent(identityChanger));
         SelfTest selfTest = new SelfTest(

@@ -45,6 +45,7 @@ public final class HostLookups {
     private static final String FILE_NAME = "lookups";
     private static final String RACK_KEY = "rack";
     private static final String MACHINE_KEY = "machine";
+    private static final String ADVERTISED_KEY = "advertised";
 
     /** The stored result of a query that has never succeeded. */
     private static final String NO_RESULT = "";
@@ -111,10 +112,15 @@ public final class HostLookups {
         return Optional.ofNullable(fileCurrent ? previousResults.get(MACHINE_KEY) : null);
     }
 
+    public Optional<String> findPreviousAddress() {
+        return Optional.ofNullable(fileCurrent ? previousResults.get(ADVERTISED_KEY) : null);
+    }
+
     /** Writes the results and the advertised identity, if the tmpfs has room. Call it while holding the lock. */
     public synchronized void storeResults(NodeInfo self) {
         results.put(RACK_KEY, self.rack());
         results.put(MACHINE_KEY, self.machineId());
+        results.put(ADVERTISED_KEY, self.address());
         if (file.writeEntries(results) && !fileTouched) {
             touchFile();
         }
