@@ -134,6 +134,33 @@ final class LossReportTest {
     }
 
     @Test
+    void listsNoLossIfHoldersReturnBeforeTaskEnds() throws IOException {
+        try (LocalCluster cluster = createBuilder(3)
+                .setting(2, "memory.size", "0")
+                .setting(2, "disk.size", "0")
+                .start()) {
+            LocalNode owner = cluster.getNode(2);
+            Path events = owner.getMemoryDirectory().resolve("events");
+            try (SpillSession session = SpillSession.open(owner.getSocket(), "reader")) {
+                SeededFile file = SeededFile.writeFile(session, 24, 1);
+                await().atMost(TIMEOUT).until(() -> owner.getMetric("STAGING_BYTES") == 0);
+                cluster.getNode(0).kill();
+                cluster.getNode(1).kill();
+                await().atMost(TIMEOUT).until(() -> Files.exists(events));
+                owner.kill();
+                for (LocalNode node : cluster.getNodes()) {
+                    node.start();
+                }
+                file.verifyContents();
+            }
+
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(events).content().doesNotContain("provisional"));
+            assertThat(events).content().doesNotContain("Data lost");
+        }
+    }
+
+    @Test
     void accountsForAllStalledTasksAfterTrackerRestart() throws IOException {
         List<SpillSession> sessions = new ArrayList<>();
         try (LocalCluster cluster = createBuilder(2).start()) {

@@ -74,7 +74,6 @@ import org.slf4j.LoggerFactory;
 /** Connects the state machines to storage, the network and the servers, and orders their start and stop. */
 final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-    private static final int RESERVED_STAGING_CHUNKS = 8;
 
     private final NodeConfig config;
     private final PidFile pidFile;
@@ -174,9 +173,7 @@ final class Node {
                 memoryDirectory);
         earlyRenewer.close();
         // Without a disk, staging cannot move when another process fills the tmpfs.
-        long reservedStagingBytes = diskDirectories.isEmpty()
-                ? Math.min(config.getStagingBytes(), (long) RESERVED_STAGING_CHUNKS * config.getChunkBytes())
-                : 0;
+        long reservedStagingBytes = diskDirectories.isEmpty() ? config.getStagingBytes() : 0;
         localMemory.tryReserveMemory(reservedStagingBytes);
         PathRecord paths = PathRecord.create(config, metadataLog.getStarted());
         paths.writeFiles(disks::isAttached);
@@ -203,6 +200,7 @@ final class Node {
             nodeCore.changeIdentity(self);
             network.changeIdentity(self);
         };
+        identity.setKnownMembers(nodeCore::getKnownMembers);
         core.execute(() -> identity.updateWhenSafe(nodeCore::canChangeIdentity, identityChanger, core));
         core.execute(() -> PreviousPortDismisser.startIfPortChanged(
                 identity.getNodeInfo().address(), config, admin.getCluster(), core));

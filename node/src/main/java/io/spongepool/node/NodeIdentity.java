@@ -5,6 +5,7 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.port.Scheduler;
 import io.spongepool.core.status.Problem;
 import io.spongepool.node.config.HostLookups;
+import io.spongepool.node.config.HostProbe;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.os.FileModes;
@@ -20,6 +21,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +45,7 @@ final class NodeIdentity {
     private volatile @Nullable String pinnedHost;
 
     private volatile NodeInfo self;
+    private volatile Supplier<List<NodeInfo>> knownMembers = List::of;
     private volatile long conflictExpiryNanos = System.nanoTime();
 
     /** The memory directory must be locked. */
@@ -80,6 +84,10 @@ final class NodeIdentity {
         return self;
     }
 
+    void setKnownMembers(Supplier<List<NodeInfo>> knownMembers) {
+        this.knownMembers = knownMembers;
+    }
+
     /**
      * Passes each change of the rack or machine id, also from the previous process's, to {@code identityChanger} once {@code
      * isSafe}. Call it on {@code core}.
@@ -97,17 +105,35 @@ final class NodeIdentity {
                 () -> updateWhenSafe(isSafe, identityChanger, core));
     }
 
-    /** An automatic machine id follows the current host name, which all nodes of a machine share, unless that is a duplicate. */
     private NodeInfo createTargetIdentity() {
-        NodeInfo configured = config.getNodeInfo();
         String host = pinnedHost;
         if (host == null) {
-            return configured;
+            return config.getNodeInfo();
         }
         NodeInfo pinned = config.createNodeInfo(host);
-        return isIpAddress(host)
+        return isIpAddress(host) || config.find(Settings.MACHINE_ID).isPresent()
                 ? pinned
-                : new NodeInfo(pinned.address(), config.findCurrentMachineId().orElse(self.machineId()), pinned.rack());
+                : new NodeInfo(pinned.address(), findSiblingMachineId().orElse(host), pinned.rack());
+    }
+
+    /**
+     * The nodes of a renamed machine keep their id, since not all of them could follow. A node that first starts after the
+     * rename cannot know that id, so the others take its own.
+     */
+    private Optional<String> findSiblingMachineId() {
+        Optional<String> hostName = HostProbe.findHostName();
+        return Stream.concat(hostName.stream(), Stream.of(self.machineId()))
+                .filter(id -> hasSibling(id) || (id.equals(self.machineId()) && hostName.equals(Optional.of(id))))
+                .findFirst();
+    }
+
+    /** A member with this node's port is on another machine, even if that has the same name. */
+    private boolean hasSibling(String hostName) {
+        String ownAddress = config.createNodeInfo(hostName).address();
+        return knownMembers.get().stream()
+                .anyMatch(member -> member.machineId().equals(hostName)
+                        && member.address().startsWith(hostName + ":")
+                        && !member.address().equals(ownAddress));
     }
 
     private static boolean isIpAddress(String host) {

@@ -103,6 +103,19 @@ class MembershipTest {
         assertThat(cluster.owner.getStatus().get(Metric.KNOWN_MEMBERS)).isEqualTo(8);
     }
 
+    @Test
+    void drainedNodeIgnoresFormerSeedThatListsPreviousProcessOfMember() {
+        SimulatedNode previous = startNodeWithNewSeed("first", "n0", List.of(), false);
+        cluster.queue.runFor(5 * SECOND);
+        cluster.killNode(previous);
+        startNodeWithNewSeed("first", "first", List.of(), true);
+        cluster.queue.runFor(SECOND);
+        startNodeWithNewSeed("second", "first", List.of(), true);
+        cluster.queue.runFor(60 * SECOND);
+
+        assertThat(cluster.owner.getStatus().get(Metric.KNOWN_MEMBERS)).isEqualTo(6);
+    }
+
     private void assertWriteSucceeds(SimulatedNode node) {
         SimulatedClient client = new SimulatedClient(node, 2, cluster.failures::add);
         appendChunks(client, 0);

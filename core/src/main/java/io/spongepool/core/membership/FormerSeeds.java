@@ -5,13 +5,13 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.message.Member;
 import io.spongepool.core.message.NodeInfo;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The trackers that were removed from {@code cluster.seeds}. During the rolling restart that applies the change, only they
@@ -70,10 +70,11 @@ public final class FormerSeeds {
         memberFetcher.accept(
                 addresses,
                 formerMembers -> memberFetcher.accept(
-                        context.settings.getSeeds(), current -> compareMembers(formerMembers, current.keySet())));
+                        context.settings.getSeeds(), current -> compareMembers(formerMembers, current)));
     }
 
-    private void compareMembers(Map<String, Member> formerMembers, Set<String> currentAddresses) {
+    private void compareMembers(Map<String, Member> formerMembers, Map<String, Member> currentMembers) {
+        Set<String> currentAddresses = currentMembers.keySet();
         boolean answered = !formerMembers.isEmpty();
         if (answered) {
             members = formerMembers.values().stream().map(Member::node).toList();
@@ -82,7 +83,9 @@ public final class FormerSeeds {
                 .map(NodeInfo::address)
                 .filter(address -> !address.equals(context.self.address()))
                 .collect(Collectors.toSet());
-        sameCluster |= !Collections.disjoint(otherAddresses, currentAddresses);
+        // For some seconds, a former seed still lists the previous process of a node that has left too.
+        sameCluster |= otherAddresses.stream()
+                .anyMatch(address -> isSameProcess(formerMembers.get(address), currentMembers.get(address)));
         if (!answered) {
             // A retired seed never reports to the configured ones.
             addresses.forEach(otherAddresses::remove);
@@ -94,5 +97,11 @@ public final class FormerSeeds {
         if (redundantCheckCount == MIN_REDUNDANT_CHECK_COUNT || lastCheckNanos >= RETENTION.toNanos()) {
             addresses = List.of();
         }
+    }
+
+    private static boolean isSameProcess(@Nullable Member first, @Nullable Member second) {
+        return first != null
+                && second != null
+                && first.load().incarnation() == second.load().incarnation();
     }
 }

@@ -164,6 +164,7 @@ final class SpillFrontend implements SpillService {
         } else if (length == 0) {
             callback.onSuccess(List.of());
         } else {
+            session.markRead();
             reader.readRange(file, offset, length, mode, recordReadFailure(session, callback));
         }
     }

@@ -74,15 +74,6 @@ record HostIdentity(
                 rack);
     }
 
-    /** Returns the host name, unless it is unreadable or one that any machine may have, as after a DHCP lease without a name. */
-    static Optional<String> findMachineName() {
-        try {
-            return Optional.of(HostProbe.readHostName()).filter(name -> !name.isEmpty() && !isLoopbackName(name));
-        } catch (IOException e) {
-            return Optional.empty();
-        }
-    }
-
     /** Returns whether {@code host} asks for loopback, and is not a machine's name that /etc/hosts maps to it. */
     private static boolean isLoopbackName(String host) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);

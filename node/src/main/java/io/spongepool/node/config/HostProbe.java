@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Finds the values that differ between machines, so that one configuration file serves a fleet. */
-final class HostProbe {
+public final class HostProbe {
     private static final int COMMAND_TIMEOUT_SECONDS = 10;
     private static final long MAX_USER_ID = 0xFFFF_FFFEL;
     private static final long BYTES_PER_MEGABIT = 125_000;
@@ -24,6 +24,15 @@ final class HostProbe {
 
     static String readHostName() throws IOException {
         return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).get(0);
+    }
+
+    /** Returns nothing while the process lacks descriptors. */
+    public static Optional<String> findHostName() {
+        try {
+            return Optional.of(readHostName());
+        } catch (IOException e) {
+            return Optional.empty();
+        }
     }
 
     /** Returns the local address of the route to {@code target}. Connecting a datagram socket sends nothing. */

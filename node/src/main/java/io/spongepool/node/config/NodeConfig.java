@@ -127,11 +127,6 @@ public final class NodeConfig implements CoreSettings {
         return HostIdentity.createNodeInfo(this, nodeHost, getNodeInfo().rack());
     }
 
-    /** Returns {@code machine.id}, or else the current host name if that identifies a machine. */
-    public Optional<String> findCurrentMachineId() {
-        return find(Settings.MACHINE_ID).or(HostIdentity::findMachineName);
-    }
-
     public Set<Integer> getAdminUserIds() {
         return host.adminUserIds();
     }

@@ -62,7 +62,7 @@ public final class Settings {
             "machine.id",
             AUTO,
             Parsers::parseMachineId,
-            "The failure domain: no two chunks of a stripe go to nodes with the same id. `auto` is `node.host` if that is set, and the current host name otherwise. Nodes in containers or virtual machines on one physical machine must share an id.");
+            "The failure domain: no two chunks of a stripe go to nodes with the same id. `auto` is `node.host` if that is set, and the host name otherwise. After a rename it stays until a reboot, or until a new node starts on the machine. Nodes in containers or virtual machines on one physical machine must share an id.");
     public static final Setting<String> RACK_ID = defineSetting(
             "rack.id",
             AUTO,

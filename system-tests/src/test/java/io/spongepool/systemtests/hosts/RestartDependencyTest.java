@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.spongepool.client.SpillFile;
 import io.spongepool.client.SpillSession;
+import io.spongepool.node.admin.StatusReport;
 import io.spongepool.node.cluster.ClusterBuilder;
 import io.spongepool.node.cluster.LocalCluster;
 import io.spongepool.node.cluster.LocalNode;
@@ -57,25 +58,28 @@ class RestartDependencyTest {
             }
 
             verifyFile(file, 1, FILE_BYTES);
-            // The machine id follows the host name in both cases.
-            Tasks.waitForStatus(cluster.getNode(1), "renamed1", true);
+            // The machine id stays with the address.
+            Tasks.waitForStatus(cluster.getNode(1), "renamed1", !stateFilesKept);
             Tasks.waitForStatus(cluster.getNode(1), "renamed1:7420", !stateFilesKept);
         }
     }
 
     @Test
-    void machineIdFollowsRenameWithoutRestartExceptToLoopbackName() throws Exception {
-        try (LocalCluster cluster = createNamedHosts().start();
+    void runningNodeChangesMachineIdOnlyToThatOfNodeWithItsNewNameAndAnotherPort() throws Exception {
+        try (LocalCluster cluster = createNamedHosts()
+                        .setting(2, "node.port", "7422")
+                        .setting(2, "cluster.seeds", TestNetwork.getHost(0) + ":7420")
+                        .start();
                 SpillSession session = Tasks.openSession(cluster.getNode(OWNER_INDEX))) {
             SpillFile file = writeRemoteFile(cluster, session);
-            cluster.getNode(2).kill();
-            Files.writeString(getHostNameFile(2), "localhost.localdomain");
-            cluster.getNode(2).start();
-            String processId = String.valueOf(cluster.getNode(1).getProcessId());
-            Commands.runCommand("nsenter", "--uts", "--target", processId, "hostname", "renamed1");
+            renameHost(cluster.getNode(0), "renamed0");
+            renameHost(cluster.getNode(OWNER_INDEX), "worker0");
+            renameHost(cluster.getNode(1), "worker2");
 
-            Tasks.waitForStatus(cluster.getNode(2), "renamed1", true);
-            assertThat(cluster.getNode(2).getStatusJson()).doesNotContain("localdomain");
+            await().atMost(Tasks.TIMEOUT)
+                    .until(() -> readMachineId(cluster.getNode(1)).equals("worker2"));
+            assertThat(readMachineId(cluster.getNode(0))).isEqualTo("worker0");
+            assertThat(readMachineId(cluster.getNode(OWNER_INDEX))).isEqualTo("worker3");
             verifyFile(file, 1, FILE_BYTES);
         }
     }
@@ -237,6 +241,14 @@ class RestartDependencyTest {
             builder.setting(index, "node.host", "auto").commandPrefix(index, prefix);
         }
         return builder;
+    }
+
+    private static void renameHost(LocalNode node, String name) throws IOException {
+        Commands.runCommand("nsenter", "--uts", "--target", node.getProcessId(), "hostname", name);
+    }
+
+    private static String readMachineId(LocalNode node) throws IOException {
+        return StatusReport.fromJson(node.getStatusJson()).node().machineId();
     }
 
     private Path getHostNameFile(int nodeIndex) {

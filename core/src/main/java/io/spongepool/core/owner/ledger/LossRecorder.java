@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Records the data that was unreadable at its deletion. That also ends its degradation, which must not look like a repair. */
@@ -26,12 +27,26 @@ final class LossRecorder {
     LossRecorder(NodeContext context, SessionTable sessions) {
         this.context = context;
         this.sessions = sessions;
+        sessions.addEndListener(this::withdrawRestoredLoss);
     }
 
-    void recordLosses(StripeScan lastScan, StripeScan nextScan) {
+    /** A task can read its data and end before the first scan. A failed read is an event of its own. */
+    private void withdrawRestoredLoss(Session session) {
+        if (session.hasRead() && context.getRunningNanos() < DETECTION_NANOS) {
+            Map<String, Problem> losses = new LinkedHashMap<>(context.problems.getProvisionalEvents());
+            losses.remove(getSubject(session));
+            context.problems.setProvisionalEvents(losses);
+        }
+    }
+
+    /** Once all holders have confirmed their copies, {@code nextScan} replaces what the previous process has found. */
+    void recordLosses(StripeScan lastScan, StripeScan nextScan, BooleanSupplier holdersConfirmed) {
         Map<String, Problem> provisionalLosses = new LinkedHashMap<>();
         if (context.getRunningNanos() < DETECTION_NANOS) {
-            provisionalLosses.putAll(resolveRestoredLosses());
+            Map<String, Problem> restoredLosses = resolveRestoredLosses();
+            if (!restoredLosses.isEmpty() && !holdersConfirmed.getAsBoolean()) {
+                provisionalLosses.putAll(restoredLosses);
+            }
         }
         lostBytesBySession.keySet().removeIf(session -> session.getFiles().isEmpty());
         Set<Session> affectedSessions = new LinkedHashSet<>();

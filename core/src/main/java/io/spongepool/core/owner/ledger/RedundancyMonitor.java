@@ -97,7 +97,11 @@ public final class RedundancyMonitor {
     }
 
     private void finishScan(StripeScan scan) {
-        losses.recordLosses(lastScan, scan);
+        losses.recordLosses(
+                lastScan,
+                scan,
+                () -> holders.getHolders().stream()
+                        .allMatch(holder -> holder.getLease().isReconciledAfter(identity.getFirstSequence() - 1)));
         lastScan = scan;
         runningScan = null;
         reserveRequester.reserveSpace(scan.getRepairableBytes());

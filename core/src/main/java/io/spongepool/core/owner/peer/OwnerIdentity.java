@@ -26,6 +26,11 @@ public final class OwnerIdentity {
         return ownerId;
     }
 
+    /** Returns the number above those of all previous processes. */
+    public long getFirstSequence() {
+        return (long) epoch << EPOCH_SHIFT;
+    }
+
     public long peekSequence() {
         return nextSequence;
     }

@@ -69,6 +69,7 @@ public final class Session {
     long revocationNanos = Durations.NEVER;
 
     private boolean attached;
+    private boolean read;
     private long detachNanos;
 
     Session(long number, SessionDescriptor descriptor, ByteCounter userMemoryBytes, MetadataBudget metadata) {
@@ -169,6 +170,15 @@ public final class Session {
         chargeMemory(bytes - grantedBytes);
         grantedBytes = bytes;
         revocableBytes = newRevocableBytes;
+    }
+
+    /** Returns whether the task has requested a read from this process. */
+    public boolean hasRead() {
+        return read;
+    }
+
+    public void markRead() {
+        read = true;
     }
 
     public boolean isAttached() {
