@@ -8,7 +8,7 @@ groups:
         for: 30s
         labels: {severity: critical, promise: P6}
         annotations:
-          summary: "{{ $labels.instance }} has been down for 30 s, so its tasks will fail."
+          summary: "{{ $labels.instance }} has been down for 30 s. After 40 s, its tasks may have to run again."
       - alert: SpongepoolMembersDown
         expr: min(spongepool_down_members > 0)
         for: 5m

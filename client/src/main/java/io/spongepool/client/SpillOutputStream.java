@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends to a spill file. Writes are buffered and pipelined, so a failure may be thrown by a later call; only {@link
- * #sync} and {@link #close} acknowledge bytes. Use a stream from one thread at a time.
+ * #sync} and {@link #close} acknowledge bytes. The client may keep a closed file of up to 1 MiB until the node has it. Use a
+ * stream from one thread at a time.
  *
  * <p>After any failure, further writes and {@link #close} throw, and the file can be read only with {@link
  * SpillFile#openAcknowledgedInputStream}.

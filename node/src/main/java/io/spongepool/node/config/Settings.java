@@ -219,7 +219,7 @@ public final class Settings {
             "tls.enabled",
             "true",
             BOOLEAN,
-            "Use mutual TLS between nodes. Without it, anyone who reaches `node.port` can read and delete spilled data. All nodes must agree.");
+            "Use mutual TLS between nodes. Without it, anyone who reaches `node.port` can delete spilled data, see task names and end sessions. Chunks stay encrypted. All nodes must agree.");
     public static final Setting<Path> TLS_DIRECTORY = defineSetting(
             "tls.directory",
             AUTO,
