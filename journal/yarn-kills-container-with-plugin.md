@@ -18,5 +18,6 @@
   | 100 | 0.3 to 1.5 | 0.4 to 1.7 | 0.3 to 1.5 | 0.5 to 1.4 |
   | 1,000 | 0.5 to 1.9 | 1.1 to 4.2 | 0.5 to 1.7 | 30 to 38 |
 
-  So a very wide merge needs a larger limit. By default, Hadoop merges 10 runs, and Tez and Pig 100. Spark's shuffle writer opens all
-  of its spills. Real networks, whose round trips need more bytes in flight, were not measured.
+  The last figure was [a bug of the client](wide-merge-starves-reads.md), and is now 1 s. By default, Hadoop merges 10 runs, and
+  Tez and Pig 100. Spark's shuffle writer opens all of its spills. Real networks, whose round trips need more bytes in flight, were
+  not measured.

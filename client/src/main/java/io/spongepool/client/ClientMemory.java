@@ -157,6 +157,13 @@ final class ClientMemory {
         return buffer == null && addPrivateSegment() ? privatePool.allocateBuffer(session, pageCount) : buffer;
     }
 
+    /** Returns a page that this process can write, for which an empty shared segment makes room, or null. */
+    @Nullable
+    TransferBuffer allocatePrivatePage(NodeSession session) {
+        TransferBuffer page = allocatePrivateBuffer(session, 1);
+        return page == null && freeEmptySegment(false, 0) ? allocatePrivateBuffer(session, 1) : page;
+    }
+
     private int getReserveBytes() {
         return Math.min(limitBytes / 8, sessionCount * RESERVE_BYTES_PER_SESSION);
     }

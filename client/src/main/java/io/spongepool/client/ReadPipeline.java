@@ -136,7 +136,7 @@ final class ReadPipeline extends BufferHolder {
                     Math.min(BlockFormat.toOffset(callEndPosition + callBytes), runEndOffset + MAX_READ_AHEAD_BYTES);
             callReadAheadNanos = System.nanoTime();
         }
-        long maxReadBytes = computeMaxReadBytes();
+        long maxReadBytes = computeMaxReadBytes(byCall);
         for (long offset = getNextOffset(runEndOffset);
                 offset < Math.min(endOffset, limitOffset);
                 offset = getNextOffset(offset)) {
@@ -150,7 +150,7 @@ final class ReadPipeline extends BufferHolder {
 
     /**
      * Gives up a range that exceeds the stream's share and that a call has read up to its last block, which moves to a
-     * page of its own. The memory then serves the stream whose turn comes next.
+     * page of its own, or else is requested again. The memory then serves the stream whose turn comes next.
      */
     void finishCall(long position) {
         ReadRequest read = current;
@@ -165,7 +165,9 @@ final class ReadPipeline extends BufferHolder {
         StackProbe.requireCallStack();
         memory.lock.lock();
         try {
-            TransferBuffer page = remainingBytes == 0 ? null : memory.allocatePrivateBuffer(session, 1);
+            // The last eighth of the limit stays free for the ranges that calls wait for.
+            boolean keepsBlock = remainingBytes > 0 && memory.readBytes - read.length < memory.limitBytes / 8 * 7;
+            TransferBuffer page = keepsBlock ? memory.allocatePrivatePage(session) : null;
             if (page != null) {
                 ReadRequest rest = createRead(blockOffset, remainingBytes, page, read.accessFlags);
                 rest.complete = true;
@@ -179,8 +181,9 @@ final class ReadPipeline extends BufferHolder {
                 }
                 discardReads(read.getEndOffset());
                 reads.add(0, rest);
-            } else if (remainingBytes == 0) {
+            } else if (remainingBytes == 0 || reads.size() == 1) {
                 discardReads(read.getEndOffset());
+                runEndOffset -= remainingBytes;
             }
             session.readAhead.submitReads();
             connection.sendBatch();
@@ -374,11 +377,11 @@ final class ReadPipeline extends BufferHolder {
     }
 
     /** Returns the bytes that all streams may hold after a read-ahead. */
-    private long computeMaxReadBytes() {
+    private long computeMaxReadBytes(boolean byCall) {
         long limitBytes = memory.limitBytes;
         // A stream without a second page waits for a round trip, so a very wide merge leaves writers less.
-        long bytes =
-                Math.max(limitBytes * 3 / 4, Math.min(limitBytes * 15 / 16, 2L * PAGE_BYTES * memory.getHolderCount()));
+        long twoPageBytes = byCall ? 0 : 2L * PAGE_BYTES * memory.getHolderCount();
+        long bytes = Math.max(limitBytes * 3 / 4, Math.min(limitBytes * 15 / 16, twoPageBytes));
         // Each run that a merge has yet to open will need a page.
         long maxReservedBytes = session.startingRuns ? limitBytes * 5 / 8 : limitBytes / 4;
         return bytes - Math.min(maxReservedBytes, (long) session.unreadFileCount * PAGE_BYTES);

@@ -51,6 +51,16 @@ class ClientMemoryTest extends SharedClusterTest {
         assertThat(amplification).isBetween(1.0, 1.02);
     }
 
+    /** The streams' partly read blocks need more than the quarter of the limit that is never shared. */
+    @Test
+    void requestsEachByteOfLongCallsOnceAtMinimumLimit() throws IOException {
+        long startBytes = owner.getMetric("READ_BYTES_TOTAL");
+        assertThat(TaskProcess.finishTask(startTask(List.of(), "long-calls"))).isEqualTo("succeeded");
+        double totalBytes = (double) TaskProcess.LONG_CALL_RUN_COUNT * TaskProcess.LONG_CALL_RUN_BYTES;
+        assertThat((owner.getMetric("READ_BYTES_TOTAL") - startBytes) / totalBytes)
+                .isBetween(1.0, 1.04);
+    }
+
     /** The calls are longer than a stream's share. */
     @ParameterizedTest
     @CsvSource({"40, 1048576", "2000, 32768"})

@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
 
 /** Tasks that need their own JVM. Arguments: the node's socket and the name of the task. */
 final class TaskProcess {
+    static final int LONG_CALL_RUN_COUNT = 1000;
+    static final int LONG_CALL_RUN_BYTES = 96 << 10;
+
     private TaskProcess() {}
 
     /** Starts a task with a 64 MiB heap, through {@code prefix}, a command that executes its arguments. */
@@ -51,9 +54,13 @@ final class TaskProcess {
 
     public static void main(String[] arguments) throws IOException {
         Path socket = Path.of(arguments[0]);
+        if (arguments[1].equals("long-calls")) {
+            System.setProperty("spongepool.client.memory.mib", "8");
+        }
         try (SpillSession session = SpillSession.open(socket, arguments[1])) {
             switch (arguments[1]) {
                 case "merge" -> mergeRuns(session);
+                case "long-calls" -> mergeWithLongCalls(session);
                 case "sessions" -> mergeInSessions(socket);
                 case "hold" -> holdFile(session);
                 case "fork" -> {
@@ -74,6 +81,23 @@ final class TaskProcess {
             }
         }
         System.out.println("succeeded");
+    }
+
+    private static void mergeWithLongCalls(SpillSession session) throws IOException {
+        int callBytes = 16 << 10;
+        List<SpillFile> files = new ArrayList<>();
+        for (int seed = 0; seed < LONG_CALL_RUN_COUNT; seed++) {
+            files.add(TestFiles.writeFile(session, seed, LONG_CALL_RUN_BYTES));
+        }
+        List<SpillInputStream> inputs = new ArrayList<>();
+        for (SpillFile file : files) {
+            inputs.add(file.openInputStream());
+        }
+        for (int position = 0; position < LONG_CALL_RUN_BYTES; position += callBytes) {
+            for (int seed = 0; seed < inputs.size(); seed++) {
+                TestFiles.verifyNextBytes(inputs.get(seed), seed, callBytes);
+            }
+        }
     }
 
     /** Writes 5,000 runs through 500 open writers at a time, and merges all of them at once. */
