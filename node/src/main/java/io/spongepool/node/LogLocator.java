@@ -44,8 +44,10 @@ final class LogLocator {
         return Path.of(config.get(Settings.NODE_SOCKET) + ".log-copy");
     }
 
-    /** Returns the summary of the log that the core will replay. A refusal has discarded no usable data. */
-    Optional<LogSummary> prepareLog() throws IOException {
+    /** Returns the summary of the log that the core will replay. A refusal has discarded no usable data.
+     * {@code previousLockMillis} is when the previous process locked the memory directory, or 0.
+     */
+    Optional<LogSummary> prepareLog(long previousLockMillis) throws IOException {
         List<Path> missingLogFiles = resolveLinks(MappedMetadataLog.listPaths(memoryDirectory));
         List<Path> missingSegments = resolveLinks(TmpfsSegmentSource.listPaths(memoryDirectory));
         Optional<LogSummary> log = LogSummary.read(memoryDirectory);
@@ -65,7 +67,7 @@ final class LogLocator {
                 WriteBackMarkers.recordLoss(memoryDirectory);
             }
         }
-        new RestartChecks(config, log).checkPaths(records);
+        new RestartChecks(config, log).checkPaths(records, previousLockMillis);
         if (log.isPresent() && log.get().getSessionCount() > 0) {
             StagingRestorer.restoreSegments(log.get(), memoryDirectory, diskDirectories);
         }

@@ -36,13 +36,13 @@ final class MountRecord {
                 storedProperties.load(input);
                 for (String key : storedProperties.stringPropertyNames()) {
                     String value = storedProperties.getProperty(key);
-                    String[] fields = value.split(" ", 2);
+                    String[] fields = value.split(" ", 3);
                     if (!key.startsWith(ORIGIN_PREFIX)) {
                         mountPoints.put(Path.of(key), Path.of(value));
-                    } else if (fields.length == 2) {
+                    } else if (fields.length == 3) {
                         origins.put(
                                 Path.of(key.substring(ORIGIN_PREFIX.length())),
-                                new MountGuard.Origin(fields[0], fields[1]));
+                                new MountGuard.Origin(fields[1], fields[2], Long.parseLong(fields[0])));
                     }
                 }
             } catch (IOException | IllegalArgumentException e) {
@@ -59,8 +59,9 @@ final class MountRecord {
         guard.getMountPoints()
                 .forEach((directory, mountPoint) -> properties.put(directory.toString(), mountPoint.toString()));
         guard.getOrigins()
-                .forEach((directory, origin) ->
-                        properties.put(ORIGIN_PREFIX + directory, origin.deviceNumber() + " " + origin.root()));
+                .forEach((directory, origin) -> properties.put(
+                        ORIGIN_PREFIX + directory,
+                        origin.sinceMillis() + " " + origin.deviceNumber() + " " + origin.root()));
         if (properties.isEmpty() || (properties.equals(storedProperties) && Files.exists(file))) {
             return;
         }

@@ -55,8 +55,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -78,14 +76,15 @@ final class Node {
     private final NodeConfig config;
     private final PidFile pidFile;
     private final NodeIdentity identity;
-    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final NodeResources resources;
     private final FileKeeper fileKeeper;
     private final CoreExecutor core;
     private final AdminService admin;
 
     /** Starts the node. After a failure the caller exits, which releases whatever was opened. */
-    Node(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    Node(NodeConfig config, NodeResources resources, Consumer<Throwable> fatalErrorHandler) throws IOException {
         this.config = config;
+        this.resources = resources;
         pidFile = new PidFile(config.find(Settings.NODE_PID_FILE).orElse(null));
         StartupChecks.checkMachine(config);
         Credentials credentials = config.get(Settings.TLS_ENABLED) ? loadCredentials(config) : null;
@@ -95,21 +94,22 @@ final class Node {
         NativeLibraries.prepareLoading(config);
         FileModes.setPrivateUmask();
         MemoryDirectoryAccess.restoreMode(memoryDirectory);
-        DirectoryLock lock = registerResource(new DirectoryLock(memoryDirectory));
+        DirectoryLock lock = resources.registerResource(new DirectoryLock(memoryDirectory));
+        long previousLockMillis = DirectoryLock.readLastLockMillis(memoryDirectory);
         lock.ensureLocked();
         config.getLookups().keepFileCurrent();
-        Optional<LogSummary> logSummary = new LogLocator(config).prepareLog();
+        Optional<LogSummary> logSummary = new LogLocator(config).prepareLog(previousLockMillis);
         TlsRecord tlsRecord = new TlsRecord(config, credentials);
         tlsRecord.checkChange(logSummary);
         tlsRecord.restoreFile();
         identity = new NodeIdentity(config);
         OomScore.preferThisProcess();
 
-        core = new CoreExecutor(fatalErrorHandler);
+        core = resources.registerCore(new CoreExecutor(fatalErrorHandler));
         NodeAllocator allocator = new NodeAllocator();
         PayloadWorkers workers = new PayloadWorkers();
         AffinityExecutor affinity = new AffinityExecutor(workers);
-        PeerNetwork network = registerResource(
+        PeerNetwork network = resources.registerResource(
                 bindNetwork(credentials, allocator, task -> affinity.runInScope(() -> core.execute(task))));
         AddressFile addressFile = new AddressFile(memoryDirectory, network.getAddressBook());
         EarlyLeaseRenewer earlyRenewer =
@@ -130,7 +130,7 @@ final class Node {
                 .toList();
         MemoryDirectory memoryFiles = new MemoryDirectory(memoryDirectory, workingDirectories);
         MappedMetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
-        metadataLog.setCopier(registerResource(createLogCopier(memoryDirectory, workingDirectories, disks)));
+        metadataLog.setCopier(resources.registerResource(createLogCopier(memoryDirectory, workingDirectories, disks)));
 
         MappedMemoryStore localMemory = MappedMemoryStore.openLocal(memoryFiles, workers, core);
 
@@ -177,13 +177,15 @@ final class Node {
         localMemory.tryReserveMemory(reservedStagingBytes);
         PathRecord paths = PathRecord.create(config, metadataLog.getStarted());
         paths.writeFiles(disks::isAttached);
-        registerResource(new StagingCopier(
+        resources
+                .registerResource(new StagingCopier(
                         memoryDirectory,
                         () -> workingDirectories.get().stream()
                                 .filter(disks::isAttached)
                                 .toList(),
                         () -> CompletableFuture.supplyAsync(disk::getAvailableBytes, core)
-                                .join()))
+                                .join(),
+                        directory -> directory.toFile().getUsableSpace() - config.get(Settings.DISK_RESERVE)))
                 .start(metadataLog);
 
         PoolLimitController poolLimit =
@@ -222,9 +224,9 @@ final class Node {
         addProblemSource(() -> network.findReachabilityProblem().stream().toList());
         StatusCollector status = new StatusCollector(admin, core, hostStatus::createSnapshot);
         if (config.get(Settings.HTTP_PORT) != 0) {
-            registerResource(StatusServer.start(config.getHttpBindAddress(), status));
+            resources.registerResource(StatusServer.start(config.getHttpBindAddress(), status));
         }
-        registerResource(LocalServer.start(
+        resources.registerResource(LocalServer.start(
                 localSettings,
                 selfTest.getSpillService(),
                 nodeCore.getGrantService(),
@@ -232,7 +234,7 @@ final class Node {
                 allocator,
                 core));
         paths.restoreFiles();
-        registerResource(grantPublisher).start();
+        resources.registerResource(grantPublisher).start();
         fileKeeper = new FileKeeper(
                 memoryFiles,
                 List.of(
@@ -250,7 +252,7 @@ final class Node {
                         pidFile::restoreFile));
         addProblemSource(fileKeeper::listProblems);
         addProblemSource(selfTest::listProblems);
-        registerResource(selfTest).start();
+        resources.registerResource(selfTest).start();
         new IdleHeapTrimmer(core, admin).scheduleCheck();
     }
 
@@ -273,9 +275,7 @@ final class Node {
         core.close();
         fileKeeper.stop();
         pidFile.deleteIfExists();
-        for (AutoCloseable resource : resources) {
-            resource.close();
-        }
+        resources.closeAll();
         LOG.info("Stopped");
     }
 
@@ -303,11 +303,6 @@ final class Node {
 
     private void addProblemSource(Supplier<List<Problem>> source) {
         core.execute(() -> admin.addProblemSource(source));
-    }
-
-    private <T extends AutoCloseable> T registerResource(T resource) {
-        resources.addFirst(resource);
-        return resource;
     }
 
     private PeerNetwork bindNetwork(

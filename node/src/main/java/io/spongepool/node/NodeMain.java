@@ -30,6 +30,9 @@ public final class NodeMain {
     private static final NonBlockingLogStream LOG_STREAM =
             new NonBlockingLogStream(new FileOutputStream(FileDescriptor.err));
 
+    private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
+    private static final NodeResources RESOURCES = new NodeResources();
+
     private static volatile @Nullable Node startedNode;
     private static volatile boolean startAborted;
 
@@ -50,10 +53,14 @@ public final class NodeMain {
         try {
             Node node = new Node(
                     NodeConfig.loadForStart(Path.of(arguments.length == 0 ? NodeConfig.DEFAULT_FILE : arguments[0])),
+                    RESOURCES,
                     NodeMain::haltAfterError);
             startedNode = node;
             node.announceReady();
         } catch (IOException e) {
+            if (startAborted) {
+                abortStart();
+            }
             System.err.println("spongepool: " + DisplayText.describeError(e));
             LOG_STREAM.waitUntilWritten(LOG_FLUSH_TIMEOUT);
             Runtime.getRuntime().halt(1);
@@ -69,6 +76,7 @@ public final class NodeMain {
                 // The stores survive SIGKILL at any point of a start, so they survive this too.
                 startAborted = true;
                 LOG.info("Stopped during the start");
+                abortStart();
             } else {
                 node.stopGracefully();
                 DirectoryLock.abandonAllLocks();
@@ -80,11 +88,25 @@ public final class NodeMain {
         }
     }
 
+    /**
+     * Releases the ports and the locks, which a thread that is blocked on a disk would keep after the exit. The start is
+     * still running, so the locks come last. A second caller blocks, and the timeout ends any wait for its thread.
+     */
+    private static synchronized void abortStart() {
+        try {
+            LOG_STREAM.waitUntilWritten(LOG_FLUSH_TIMEOUT);
+            RESOURCES.closeWithin(ABORT_TIMEOUT);
+            DirectoryLock.abandonAllLocks();
+        } finally {
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
     /** After an unexpected error the state in memory is suspect. A restart recovers from the metadata log. */
     private static void haltAfterError(Throwable error) {
         if (startAborted) {
             // Libraries cannot register files for deletion once the JVM shuts down.
-            Runtime.getRuntime().halt(0);
+            abortStart();
         }
         try {
             LOG.error("Exiting after an unexpected error", error);

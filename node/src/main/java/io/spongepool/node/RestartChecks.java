@@ -29,7 +29,7 @@ final class RestartChecks {
     }
 
     /** {@code records} are those that were found at the configured paths. */
-    void checkPaths(List<PathRecord> records) throws IOException {
+    void checkPaths(List<PathRecord> records, long previousLockMillis) throws IOException {
         for (PathRecord record : records) {
             boolean current = log.isPresent() && record.describesLog(log.get());
             if (current) {
@@ -48,7 +48,7 @@ final class RestartChecks {
         if (records.isEmpty() && log.isEmpty()) {
             checkUnrecordedMemoryDirectory();
         } else if (log.isPresent() && records.stream().noneMatch(record -> isRecorded(record, log.get()))) {
-            new UpgradeChecks(config).checkPaths(log.get());
+            new UpgradeChecks(config).checkPaths(log.get(), previousLockMillis);
         }
     }
 
@@ -120,7 +120,7 @@ final class RestartChecks {
     }
 
     /**
-     * A running node recreates a renamed directory, without {@code record}, and writes to it. Moves those chunk files to the
+     * A running node recreates a renamed directory, without {@code record}, and writes to it. Moves those files to the
      * renamed one, and returns whether {@code directory} is such a directory.
      */
     private boolean tryMergeRecreatedDirectory(PathRecord record, Path directory) {
@@ -129,7 +129,7 @@ final class RestartChecks {
                 .toList();
         return record.filterDirectoriesWithCopy(List.of(directory)).isEmpty()
                 && record.filterDirectoriesWithCopy(added).stream()
-                        .anyMatch(renamed -> DiskDirectories.tryMoveSegments(directory, renamed));
+                        .anyMatch(renamed -> DiskDirectories.tryMoveFiles(directory, renamed));
     }
 
     private static ConfigException createRefusal(Setting<?> setting, String change, LogSummary log, String advice) {

@@ -26,6 +26,9 @@ final class UpgradeChecks {
 
     private static final int MAX_SEARCH_DEPTH = 6;
 
+    /** A starting node locks its working disk directories within this time after its memory directory. */
+    private static final long MAX_LOCK_DELAY_MILLIS = 3000;
+
     private final Path memoryDirectory;
     private final Path socket;
     private final List<Path> diskDirectories;
@@ -37,7 +40,7 @@ final class UpgradeChecks {
     }
 
     /** Throws if the configured paths lack something that the process of {@code log} must have left there. */
-    void checkPaths(LogSummary log) throws IOException {
+    void checkPaths(LogSummary log, long previousLockMillis) throws IOException {
         Path confirmationFile = memoryDirectory.resolve(CONFIRMATION_FILE_NAME);
         if (Files.deleteIfExists(confirmationFile) || log.isIdle()) {
             return;
@@ -51,7 +54,7 @@ final class UpgradeChecks {
                     + " sessions of running tasks have used the node's socket" + advice);
         }
         int missingCount = countMissingSegments();
-        if (missingCount > 0) {
+        if (missingCount > 0 && !hasRelockedDirectory(previousLockMillis)) {
             throw new ConfigException(Settings.DISK_DIRECTORIES + ": no directory has " + missingCount
                     + " of the chunk files that running tasks or other nodes use" + advice);
         }
@@ -107,6 +110,16 @@ final class UpgradeChecks {
             // It is another user's, or was removed meanwhile.
             return List.of();
         }
+    }
+
+    /** Returns whether the previous process has recreated or reattached a configured directory, which explains missing files. */
+    private boolean hasRelockedDirectory(long previousLockMillis) {
+        return previousLockMillis != 0
+                && !DiskQueries.filterPaths(
+                                diskDirectories,
+                                directory -> DirectoryLock.readLastLockMillis(directory) - previousLockMillis
+                                        > MAX_LOCK_DELAY_MILLIS)
+                        .isEmpty();
     }
 
     /** Returns 0 if a directory is unmounted, unreadable or hung, because that one may have the files. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.ForeignFiles;
 import io.spongepool.node.storage.ThreadPools;
+import io.spongepool.node.storage.disk.DiskDirectories;
 import io.spongepool.protocol.InitialGrant;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,7 +64,7 @@ final class TaskDirectory {
             Consumer<String> writeBackFailureHandler) {
         this.isAttached = isAttached;
         this.writeBackFailureHandler = writeBackFailureHandler;
-        this.path = diskDirectory.resolve("tasks");
+        this.path = diskDirectory.resolve(DiskDirectories.TASK_DIRECTORY_NAME);
         this.settings = settings;
     }
 

@@ -1,6 +1,7 @@
 package io.spongepool.node.metadata;
 
 import io.spongepool.core.log.Location;
+import io.spongepool.node.storage.disk.DiskDirectories;
 import io.spongepool.node.storage.memory.SegmentSource;
 import io.spongepool.node.storage.memory.TmpfsSegmentSource;
 import io.spongepool.protocol.SessionId;
@@ -15,7 +16,7 @@ import java.util.regex.Pattern;
  */
 record StagedChunk(SessionId sessionId, long fileId, int index, long address) {
     /** The subdirectory of a disk directory that has the copies. */
-    static final String DIRECTORY_NAME = "staging-copies";
+    static final String DIRECTORY_NAME = DiskDirectories.STAGING_COPY_DIRECTORY_NAME;
 
     static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}(-[0-9a-f]+){3}");
 

@@ -1,7 +1,10 @@
 package io.spongepool.node.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.node.os.FileModes;
+import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import java.io.File;
@@ -13,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +27,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,24 +49,32 @@ public final class StagingCopier implements AutoCloseable {
 
     private static final int MAX_CHUNKS_PER_PASS = 256;
 
-    /** The copies take at most this part of the disks' available space, so they are deleted before a write is refused. */
-    private static final int SPACE_DIVISOR = 4;
-
     private record Piece(StagedChunk chunk, Path file, int offset, ByteBuffer bytes) {}
 
     private final Path memoryDirectory;
     private final Supplier<List<Path>> diskDirectories;
     private final LongSupplier availableBytes;
+    private final ToLongFunction<Path> freeBytes;
+
+    /** The value of {@link #refusalCount} at the last failed write in each directory. */
+    private final Map<Path, Long> refusalsByDirectory = new HashMap<>();
+
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spongepool-staging-copy", true));
     private Map<StagedChunk, Integer> previousLengths = Map.of();
     private int idlePassCount;
+    private long refusalCount;
 
-    /** {@code diskDirectories} lists the working, attached ones. Both suppliers may block. */
-    public StagingCopier(Path memoryDirectory, Supplier<List<Path>> diskDirectories, LongSupplier availableBytes) {
+    /** {@code diskDirectories} lists the working, attached ones. See {@link StagingCopyBudget}. All three may block. */
+    public StagingCopier(
+            Path memoryDirectory,
+            Supplier<List<Path>> diskDirectories,
+            LongSupplier availableBytes,
+            ToLongFunction<Path> freeBytes) {
         this.memoryDirectory = memoryDirectory;
         this.diskDirectories = diskDirectories;
         this.availableBytes = availableBytes;
+        this.freeBytes = freeBytes;
     }
 
     /** Call it once {@code log} has its first snapshot. */
@@ -100,15 +115,24 @@ public final class StagingCopier implements AutoCloseable {
         // The log's copy lags, so a chunk keeps its copy for one more pass. An inherited copy is kept from the first.
         Map<StagedChunk, Integer> keptLengths = new LinkedHashMap<>(olderLengths);
         keptLengths.putAll(lengths);
-        long freeBytes = keptLengths.isEmpty() ? 0 : availableBytes.getAsLong() / SPACE_DIVISOR;
+        StagingCopyBudget budget =
+                new StagingCopyBudget(keptLengths.isEmpty() ? 0 : availableBytes.getAsLong(), freeBytes);
         Map<StagedChunk, Path> dueFiles = new LinkedHashMap<>();
+        Map<StagedChunk, Path> replacedFiles = new HashMap<>();
         for (Map.Entry<StagedChunk, Integer> entry : keptLengths.entrySet()) {
             StagedChunk chunk = entry.getKey();
-            if (entry.getValue() <= freeBytes) {
-                freeBytes -= entry.getValue();
-                Path file = filesByName.remove(chunk.formatFileName());
-                if (olderLengths.containsKey(chunk) && lengths.containsKey(chunk)) {
-                    dueFiles.put(chunk, file != null ? file : selectFile(directories, chunk));
+            String name = chunk.formatFileName();
+            Path copy = filesByName.get(name);
+            Path directory = budget.allocateFile(sortDirectories(directories, chunk, copy), entry.getValue());
+            if (directory == null) {
+                continue;
+            }
+            filesByName.remove(name);
+            if (olderLengths.containsKey(chunk) && lengths.containsKey(chunk)) {
+                Path file = directory.resolve(StagedChunk.DIRECTORY_NAME).resolve(name);
+                dueFiles.put(chunk, file);
+                if (copy != null && !copy.equals(file)) {
+                    replacedFiles.put(chunk, copy);
                 }
             }
         }
@@ -121,6 +145,10 @@ public final class StagingCopier implements AutoCloseable {
                 writePiece(piece);
             }
         }
+        replacedFiles
+                .entrySet()
+                .removeIf(entry -> isShorter(requireNonNull(dueFiles.get(entry.getKey())), entry.getValue()));
+        deleteCopies(replacedFiles.values());
     }
 
     /** Returns the copies in {@code diskDirectories} by their names. */
@@ -132,7 +160,7 @@ public final class StagingCopier implements AutoCloseable {
                 files.filter(file -> StagedChunk.FILE_NAME
                                 .matcher(file.getFileName().toString())
                                 .matches())
-                        .forEach(file -> filesByName.put(file.getFileName().toString(), file));
+                        .forEach(file -> addCopy(filesByName, file));
             } catch (IOException | UncheckedIOException e) {
                 LOG.debug("Cannot list {}", directory, e);
             }
@@ -140,11 +168,27 @@ public final class StagingCopier implements AutoCloseable {
         return filesByName;
     }
 
-    private static Path selectFile(List<Path> directories, StagedChunk chunk) {
-        return directories
-                .get(Math.floorMod(chunk.sessionId().hashCode(), directories.size()))
-                .resolve(StagedChunk.DIRECTORY_NAME)
-                .resolve(chunk.formatFileName());
+    /** Keeps the longer of two copies with one name, which an interrupted move to another disk leaves. */
+    static void addCopy(Map<String, Path> filesByName, Path file) {
+        filesByName.merge(
+                file.getFileName().toString(), file, (first, second) -> isShorter(first, second) ? second : first);
+    }
+
+    private static boolean isShorter(Path file, Path other) {
+        return file.toFile().length() < other.toFile().length();
+    }
+
+    /** The directory that has failed a write most recently comes last. Among equals, that of {@code copy} comes first. */
+    private List<Path> sortDirectories(List<Path> directories, StagedChunk chunk, @Nullable Path copy) {
+        List<Path> sorted = new ArrayList<>(directories);
+        Collections.rotate(sorted, chunk.sessionId().hashCode());
+        sorted.sort(Comparator.<Path>comparingLong(directory -> refusalsByDirectory.getOrDefault(directory, 0L))
+                .thenComparing(directory -> copy == null || !directory.equals(getDiskDirectory(copy))));
+        return sorted;
+    }
+
+    private static Path getDiskDirectory(Path copy) {
+        return copy.resolveSibling("").resolveSibling("");
     }
 
     private static void deleteCopies(Collection<Path> files) throws IOException {
@@ -178,17 +222,20 @@ public final class StagingCopier implements AutoCloseable {
         return pieces;
     }
 
-    private static void writePiece(Piece piece) {
+    private void writePiece(Piece piece) {
         Path directory = piece.file().resolveSibling("");
         try {
             if (!Directories.tryCreateOwnDirectory(directory)) {
                 throw new IOException(directory + " cannot be created, or is not a directory of the node's user");
             }
+            // RandomAccessFile would create it with the permissions of a default ACL.
+            NativeFile.openOrCreate(piece.file()).close();
             try (RandomAccessFile target = new RandomAccessFile(piece.file().toFile(), "rw")) {
                 target.seek(piece.offset());
                 target.write(piece.bytes().array());
             }
         } catch (IOException e) {
+            refusalsByDirectory.put(getDiskDirectory(piece.file()), ++refusalCount);
             LOG.debug("Cannot write {}", piece.file(), e);
         }
     }

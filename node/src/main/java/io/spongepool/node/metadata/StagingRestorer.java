@@ -36,8 +36,11 @@ public final class StagingRestorer {
             return;
         }
         Map<String, Path> copiesByName = new HashMap<>();
-        DiskQueries.queryPaths(diskDirectories, directory -> List.of(StagingCopier.listCopies(List.of(directory))))
-                .forEach(copiesByName::putAll);
+        DiskQueries.queryPaths(
+                        diskDirectories,
+                        directory -> List.copyOf(
+                                StagingCopier.listCopies(List.of(directory)).values()))
+                .forEach(copy -> StagingCopier.addCopy(copiesByName, copy));
         MemoryDirectory directory = new MemoryDirectory(memoryDirectory, () -> diskDirectories);
         for (Map.Entry<Path, List<StagedChunk>> entry : chunksBySegment.entrySet()) {
             if (entry.getValue().stream().noneMatch(chunk -> copiesByName.containsKey(chunk.formatFileName()))) {

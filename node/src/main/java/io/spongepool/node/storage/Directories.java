@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -20,6 +21,10 @@ import java.util.stream.Stream;
 /** Operations on the directories that hold a node's data. */
 public final class Directories {
     private static final int OTHER_WRITE = 02;
+
+    /** Unlike the umask, this also limits a default ACL of the parent. */
+    private static final FileAttribute<?> PRIVATE_MODE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     private Directories() {}
 
@@ -32,15 +37,17 @@ public final class Directories {
                 Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwxr-xr-x"));
             }
             // Unlike createDirectory, this tolerates another thread that creates it too.
-            Files.createDirectories(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Files.createDirectories(directory, PRIVATE_MODE);
         }
     }
 
-    /** Creates {@code directory}, but not its parent. Returns whether it exists, is no link and belongs to this user. */
+    /** Creates {@code directory} as private, but not its parent. Returns whether it is one of this user, and no link. */
     public static boolean tryCreateOwnDirectory(Path directory) {
         try {
-            return directory.toFile().mkdir() || FileModes.isOwnDirectory(directory);
+            if (!Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {
+                Files.createDirectory(directory, PRIVATE_MODE);
+            }
+            return FileModes.isOwnDirectory(directory);
         } catch (IOException e) {
             return false;
         }

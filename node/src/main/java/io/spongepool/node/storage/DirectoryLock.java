@@ -52,6 +52,11 @@ public final class DirectoryLock implements AutoCloseable {
         return Files.exists(directory.resolve(FILE_NAME));
     }
 
+    /** Returns the Unix time at which a node has last locked {@code directory}, or 0 if that is unknown. */
+    public static long readLastLockMillis(Path directory) {
+        return directory.resolve(FILE_NAME).toFile().lastModified();
+    }
+
     /** Returns the process id of the last node of this user that has locked {@code directory}, or an empty string. */
     public static String readLastProcessId(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);

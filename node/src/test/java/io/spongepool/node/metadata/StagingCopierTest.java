@@ -6,12 +6,16 @@ import io.spongepool.protocol.SessionId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StagingCopierTest {
     private static final StagedChunk CHUNK = new StagedChunk(new SessionId(1, -2), 3, 0, 4);
@@ -21,6 +25,8 @@ class StagingCopierTest {
     Path directory;
 
     private long availableBytes = Long.MAX_VALUE;
+    private final Map<Path, Long> freeBytesByDirectory = new HashMap<>();
+    private List<Path> diskDirectories;
     private StagingCopier copier;
     private Path copy;
 
@@ -28,7 +34,12 @@ class StagingCopierTest {
     void stageChunk() throws IOException {
         Files.writeString(CHUNK.getSegmentPath(directory), "0123456789");
         copy = directory.resolve(StagedChunk.DIRECTORY_NAME).resolve(CHUNK.formatFileName());
-        copier = new StagingCopier(directory, () -> List.of(directory), () -> availableBytes);
+        diskDirectories = List.of(directory);
+        copier = new StagingCopier(
+                directory,
+                () -> diskDirectories,
+                () -> availableBytes,
+                disk -> freeBytesByDirectory.getOrDefault(disk, Long.MAX_VALUE));
         copier.runPass(() -> STAGED);
     }
 
@@ -51,6 +62,45 @@ class StagingCopierTest {
         copier.runPass(states::next);
         assertThat(states).isExhausted();
         assertThat(copy).doesNotExist();
+    }
+
+    /** The mode of the creating call also limits an inherited ACL, which the umask does not. */
+    @Test
+    void createsPrivateCopyWithoutPrivateUmask() throws IOException {
+        copier.runPass(() -> STAGED);
+        assertThat(Files.getPosixFilePermissions(copy)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(Files.getPosixFilePermissions(copy.resolveSibling("")))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+
+    @Test
+    void countsWholeBlockForShortCopy() throws IOException {
+        availableBytes = 4 * 4096;
+        Map<StagedChunk, Integer> lengths = Map.of(CHUNK, 3, new StagedChunk(CHUNK.sessionId(), 4, 0, 0), 3);
+        copier.runPass(() -> lengths);
+        copier.runPass(() -> lengths);
+        assertThat(StagingCopier.listCopies(diskDirectories)).hasSize(1);
+    }
+
+    @Test
+    void movesCopyFromFullDiskToOneWithRoom() throws IOException {
+        copier.runPass(() -> STAGED);
+        Path otherDisk = Files.createDirectory(directory.resolve("other"));
+        diskDirectories = List.of(directory, otherDisk);
+        freeBytesByDirectory.put(directory, 0L);
+        copier.runPass(() -> STAGED);
+        assertThat(otherDisk.resolve(directory.relativize(copy))).hasContent("456");
+        assertThat(copy.getParent()).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void avoidsDiskThatRefusesCopy(boolean refusingDiskIsFirst) throws IOException {
+        Path refusingDisk = directory.resolve("missing");
+        diskDirectories = refusingDiskIsFirst ? List.of(refusingDisk, directory) : List.of(directory, refusingDisk);
+        copier.runPass(() -> STAGED);
+        copier.runPass(() -> STAGED);
+        assertThat(copy).hasContent("456");
     }
 
     @Test

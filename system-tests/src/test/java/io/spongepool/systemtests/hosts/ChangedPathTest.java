@@ -17,6 +17,8 @@ import io.spongepool.node.security.CredentialFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -262,6 +264,23 @@ class ChangedPathTest {
     }
 
     @Test
+    void startsAtUpgradeAfterEarlierLossOfDiskDirectory() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            writeFile(session, 1, FILE_BYTES);
+            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            killWithoutRecords();
+            // The previous process has recreated the directory a minute after its start.
+            Files.move(node.getDiskDirectory(), directory.resolve("lost-disk"));
+            Files.createFile(Files.createDirectory(node.getDiskDirectory()).resolve("node.lock"));
+            Files.setLastModifiedTime(
+                    node.getMemoryDirectory().resolve("node.lock"),
+                    FileTime.from(Instant.now().minusSeconds(60)));
+            node.start();
+            verifyFile(writeFile(session, 2, FILE_BYTES), 2, FILE_BYTES);
+        }
+    }
+
+    @Test
     void refusesMemoryDirectoryThatWasRenamedUnderRunningNode() throws IOException {
         try (SpillSession session = Tasks.openSession(node)) {
             writeFile(session, 1, FILE_BYTES);
@@ -297,6 +316,24 @@ class ChangedPathTest {
             node.start();
             verifyFile(laterFile, 2, FILE_BYTES);
             verifyFile(file, 1, FILE_BYTES);
+        }
+    }
+
+    @Test
+    void removesDeadTaskFileOfDirectoryThatWasRecreatedAfterRename() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            writeFile(session, 1, FILE_BYTES);
+            Path tasks = node.getDiskDirectory().resolve("tasks");
+            await().atMost(Tasks.TIMEOUT).until(() -> Files.exists(tasks.resolveSibling("paths")));
+            Path renamed = Files.move(node.getDiskDirectory(), Path.of(node.getDiskDirectory() + "2"));
+            await().atMost(Tasks.TIMEOUT).until(() -> Files.exists(tasks.resolveSibling("node.lock")));
+            node.stop();
+            Path file = Files.createFile(Files.createDirectories(tasks).resolve("dead-session.segment"));
+            changePaths("disk.directories");
+            node.start();
+            assertThat(tasks).doesNotExist();
+            await().atMost(Tasks.TIMEOUT)
+                    .until(() -> Files.notExists(renamed.resolve("tasks").resolve(file.getFileName())));
         }
     }
 

@@ -2,11 +2,14 @@ package io.spongepool.node.storage.disk;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.port.SegmentFiles;
+import io.spongepool.node.os.FileModes;
 import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryInUseException;
 import io.spongepool.node.storage.DiskQueries;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,11 +21,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens the disk directories in parallel. Hung disks delay that for less than the 30 s that tasks wait for a restart. */
 public final class DiskDirectories implements AutoCloseable {
     public static final int MAX_DIRECTORY_COUNT = 64;
 
+    /** The subdirectories of a disk directory. */
+    public static final String TASK_DIRECTORY_NAME = "tasks";
+
+    public static final String STAGING_COPY_DIRECTORY_NAME = "staging-copies";
+
+    private static final Logger LOG = LoggerFactory.getLogger(DiskDirectories.class);
     private static final long LISTING_TIMEOUT_SECONDS = 15;
     private static final long LOCK_TIMEOUT_SECONDS = 5;
     private static final long MAX_DESCRIPTOR_COUNT = 4096;
@@ -74,9 +85,9 @@ public final class DiskDirectories implements AutoCloseable {
         return new DiskDirectory(path, mountGuard).listSegments().keySet();
     }
 
-    /** Renames all segments of {@code source} into {@code target}. Returns false if that is on another file system, or fails. */
-    public static boolean tryMoveSegments(Path source, Path target) {
-        return !DiskQueries.queryPaths(List.of(source), unused -> {
+    /** Renames the data files of {@code source} into {@code target}. Returns false if that fails for a segment. */
+    public static boolean tryMoveFiles(Path source, Path target) {
+        boolean moved = !DiskQueries.queryPaths(List.of(source), unused -> {
                     for (long id : Directories.listFileNumbers(source, DiskDirectory.FILE_PREFIX)) {
                         String name = DiskDirectory.FILE_PREFIX + id;
                         Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
@@ -84,6 +95,38 @@ public final class DiskDirectories implements AutoCloseable {
                     return List.of(source);
                 })
                 .isEmpty();
+        if (moved) {
+            moveSubdirectories(source, target);
+        }
+        return moved;
+    }
+
+    /** Renames tasks' files and the copies of staging into {@code target}, where the node will measure and delete them. */
+    private static void moveSubdirectories(Path source, Path target) {
+        var unused = DiskQueries.queryPaths(
+                List.of(source.resolve(TASK_DIRECTORY_NAME), source.resolve(STAGING_COPY_DIRECTORY_NAME)),
+                directory -> {
+                    moveEntries(directory, target.resolve(directory.getFileName()));
+                    return List.of();
+                });
+    }
+
+    /** Also deletes {@code source}, so that running tasks create no more files in it. */
+    private static void moveEntries(Path source, Path target) throws IOException {
+        if (!FileModes.isOwnDirectory(source) || !Directories.tryCreateOwnDirectory(target)) {
+            return;
+        }
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(source)) {
+            for (Path entry : entries) {
+                // The name of a task's file is a secret, so the message omits it.
+                if (!entry.toFile().renameTo(target.resolve(entry.getFileName()).toFile())) {
+                    LOG.warn("Cannot move a file from {} to {}", source, target);
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw new IOException("Cannot list " + source, e);
+        }
+        Files.delete(source);
     }
 
     public List<SegmentFiles> getFiles() {

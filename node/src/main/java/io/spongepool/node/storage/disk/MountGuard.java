@@ -14,8 +14,11 @@ import java.util.function.Predicate;
 
 /** Keeps spills off the file system below the mount point of a disk that is not mounted. Thread-safe. */
 public final class MountGuard {
-    /** What is mounted: the {@link Mount#deviceNumber} and the {@link Mount#root}. */
-    public record Origin(String deviceNumber, String root) {}
+    /** What is mounted: the {@link Mount#deviceNumber} and the {@link Mount#root}, and the Unix time since which it is. */
+    public record Origin(String deviceNumber, String root, long sinceMillis) {}
+
+    /** Some file systems store whole seconds. */
+    private static final long FILE_TIME_RESOLUTION_MILLIS = 1000;
 
     private final Map<Path, Path> mountPointsByDirectory = new ConcurrentHashMap<>();
     private final Map<Path, Origin> originsByDirectory = new ConcurrentHashMap<>();
@@ -82,20 +85,24 @@ public final class MountGuard {
 
     /**
      * While a disk is not mounted, a container's runtime binds an empty directory of the file system below its mount point.
-     * That has another device and another root. A replaced disk has the same root, and a moved directory has its lock file.
+     * That has another device and another root. A replaced disk has the same root, and a moved directory has a
+     * lock file that was written while the previous mount was in use.
+     * If the previous mount was such a directory, its root is the disk's mount point followed by the new root.
      */
     private void checkOrigin(Path directory, Mount mount) throws IOException {
-        Origin origin = new Origin(mount.deviceNumber(), mount.root());
+        Origin origin = new Origin(mount.deviceNumber(), mount.root(), System.currentTimeMillis());
         Origin previous = originsByDirectory.getOrDefault(directory, origin);
         if (!origin.deviceNumber().equals(previous.deviceNumber())
-                && !origin.root().equals(previous.root())
+                && !previous.root().endsWith(origin.root())
                 && !origin.root().equals("/")
-                && !DirectoryLock.hasLockFile(directory)) {
+                && DirectoryLock.readLastLockMillis(directory) < previous.sinceMillis() - FILE_TIME_RESOLUTION_MILLIS) {
             throw new IOException(mount.mountPoint() + " is now a bind mount of " + origin.root() + " on device "
                     + origin.deviceNumber() + ", and was on device " + previous.deviceNumber()
                     + "; mount that disk and restart the container, or " + remedy);
         }
-        originsByDirectory.put(directory, origin);
+        boolean unchanged = origin.deviceNumber().equals(previous.deviceNumber())
+                && origin.root().equals(previous.root());
+        originsByDirectory.put(directory, unchanged ? previous : origin);
     }
 
     private static void checkMountPoint(Path realPath, Mount actual, Path expected, String advice) throws IOException {

@@ -4,10 +4,13 @@ import static io.spongepool.core.port.DiskStore.BLOCK_BYTES;
 
 import io.spongepool.core.disk.DiskAddress;
 import io.spongepool.core.port.SegmentFiles.Range;
+import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.storage.memory.TmpfsReserve;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,9 +26,10 @@ final class RetainedBlocks {
     private static final int BITMAP_BYTES = DiskAddress.MAX_SEGMENT_BYTES / BLOCK_BYTES / Byte.SIZE;
 
     private final Path path;
-    private final NativeFile file;
     private final ByteBuffer bitmap = ByteBuffer.allocateDirect(BITMAP_BYTES);
     private final BitSet blocks = new BitSet();
+    private NativeFile file;
+    private boolean closed;
 
     /** Opens the file of the previous process, or creates one. */
     RetainedBlocks(Path path) throws IOException {
@@ -83,8 +87,33 @@ final class RetainedBlocks {
         return missingRanges;
     }
 
+    /** Writes the file again from its open descriptor, if another program has removed it. */
+    synchronized void restoreFile(TmpfsReserve reserve) throws IOException {
+        if (closed || !Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
+            return;
+        }
+        reserve.checkSharedMemorySpace((long) blocks.cardinality() * BLOCK_BYTES);
+        NativeFile removedFile = file;
+        file = NativeFile.create(path);
+        try (MemoryMapping buffer = MemoryMapping.mapAnonymous(BLOCK_BYTES, MemoryMapping.PAGE_BYTES)) {
+            for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
+                removedFile.readFully(buffer.slice(0, BLOCK_BYTES), (long) block * BLOCK_BYTES);
+                file.writeFully(List.of(buffer.slice(0, BLOCK_BYTES)), (long) block * BLOCK_BYTES);
+            }
+            // It comes last, so a process that is killed meanwhile leaves a file without blocks.
+            writeBitmap();
+        } catch (IOException e) {
+            file.close();
+            file = removedFile;
+            Files.deleteIfExists(path);
+            throw e;
+        }
+        removedFile.close();
+    }
+
     /** Keeps the file for the next process. Later reads find no blocks. */
     synchronized void closeFile() {
+        closed = true;
         blocks.clear();
         file.close();
     }

@@ -113,6 +113,13 @@ final class RetainedSegments {
         }
     }
 
+    /** Rewrites the files that another program has removed. */
+    void restoreFiles() throws IOException {
+        for (RetainedBlocks blocks : blocksById.values()) {
+            blocks.restoreFile(reserve);
+        }
+    }
+
     /** Keeps the files for the next process. */
     void closeFiles() {
         blocksById.values().forEach(RetainedBlocks::closeFile);

@@ -65,8 +65,13 @@ public final class WriteBackMarkers {
         }
     }
 
-    /** Recreates the markers that were removed or could not be created. */
-    public synchronized void restoreFiles() {
+    /** Recreates the markers that were removed or could not be created, and the removed copies of refused blocks. */
+    public void restoreFiles() throws IOException {
+        restoreMarkers();
+        retainedSegments.restoreFiles();
+    }
+
+    private synchronized void restoreMarkers() {
         names.stream()
                 .filter(name -> Files.notExists(directory.resolve(name)))
                 .forEach(name -> createFile(directory, name));

@@ -7,6 +7,8 @@ import io.spongepool.node.os.Mount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +96,28 @@ class MountGuardTest {
         checkBindMount(guard, "8:33", "/spill");
         Files.createFile(mountPoint.resolve("node.lock"));
         checkBindMount(guard, "8:1", "/data/spill");
+    }
+
+    @Test
+    void acceptsDiskThatWasMountedOverBoundDirectory() throws IOException {
+        MountGuard guard = new MountGuard(Map.of(), "", root);
+        checkBindMount(guard, "8:1", "/data/spill");
+        checkBindMount(guard, "8:17", "/spill");
+
+        assertThat(guard.getOrigins().values())
+                .extracting(MountGuard.Origin::deviceNumber)
+                .containsExactly("8:17");
+    }
+
+    @Test
+    void rejectsBindMountWithLockFileOfEarlierStart() throws IOException {
+        MountGuard guard = new MountGuard(Map.of(), "", root);
+        checkBindMount(guard, "8:17", "/spill");
+        Files.setLastModifiedTime(
+                Files.createFile(mountPoint.resolve("node.lock")),
+                FileTime.from(Instant.now().minusSeconds(60)));
+
+        assertThatThrownBy(() -> checkBindMount(guard, "8:1", "/data/spill")).hasMessageContaining("bind mount");
     }
 
     private void checkBindMount(MountGuard guard, String deviceNumber, String mountRoot) throws IOException {
