@@ -7,4 +7,4 @@
   files and the HTTP server use them too. The local server's event loops start with the node.
 - **Also fixed, without a test.** An unchecked exception cancelled the timer that restores the socket, or the early lease renewals.
 - **Tests.** `ThreadPoolsTest.runsSubmittedTasksInOrderAfterThreadShortage`, and the case.
-- **Cost.** Up to 8 more threads on an idle node. Tasks wait for as long as a pool has no thread.
+- **Cost.** Up to 8 more threads on an idle node. Tasks waited for as long as a pool had no thread, until a [second fix](thread-limit-hangs-node.md).

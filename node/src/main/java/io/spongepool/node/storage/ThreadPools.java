@@ -5,17 +5,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Thread pools that have no threads while they are idle. */
 public final class ThreadPools {
-    private static final long KEEP_ALIVE_SECONDS = 10;
     private static final long STOP_TIMEOUT_SECONDS = 5;
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     static {
         // Starts the JDK's timer thread, which never ends, before the thread limit can be reached.
@@ -26,7 +22,7 @@ public final class ThreadPools {
 
     /**
      * Creates a pool that discards tasks once it is stopped. The core's byte budgets bound its queue. At the process's
-     * thread limit, tasks wait in the queue for a thread.
+     * thread limit, tasks run on spare threads that all pools share.
      */
     public static ExecutorService createPool(String name, int maxThreadCount) {
         return createPool(new DefaultThreadFactory(name, true), maxThreadCount);
@@ -34,50 +30,6 @@ public final class ThreadPools {
 
     static ExecutorService createPool(ThreadFactory threadFactory, int maxThreadCount) {
         return new RetryingPool(threadFactory, maxThreadCount);
-    }
-
-    /** A plain pool throws an error to the submitter if it cannot start a thread, and that would end the node. */
-    private static final class RetryingPool extends ThreadPoolExecutor {
-        private final AtomicBoolean retryScheduled = new AtomicBoolean();
-
-        RetryingPool(ThreadFactory threadFactory, int maxThreadCount) {
-            super(
-                    maxThreadCount,
-                    maxThreadCount,
-                    KEEP_ALIVE_SECONDS,
-                    TimeUnit.SECONDS,
-                    new LinkedBlockingQueue<>(),
-                    threadFactory);
-            allowCoreThreadTimeOut(true);
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            if (!isShutdown()) {
-                getQueue().add(task);
-                startThread();
-            }
-        }
-
-        private void startThread() {
-            try {
-                // The JVM logs each failed start, so the attempts are RETRY_DELAY apart.
-                if (!retryScheduled.get()) {
-                    prestartCoreThread();
-                }
-            } catch (OutOfMemoryError e) {
-                if (retryScheduled.compareAndSet(false, true)) {
-                    scheduleTask(Runnable::run, RETRY_DELAY, this::retryStart);
-                }
-            }
-        }
-
-        private void retryStart() {
-            retryScheduled.set(false);
-            for (int count = Math.min(getQueue().size(), getCorePoolSize()); count > 0; count--) {
-                startThread();
-            }
-        }
     }
 
     /** Runs {@code task} on {@code pool} after {@code delay}. All pools share the JDK's timer thread. */

@@ -8,32 +8,57 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ThreadPoolsTest {
     @Test
     void runsSubmittedTasksInOrderAfterThreadShortage() throws InterruptedException {
         AtomicBoolean shortage = new AtomicBoolean(true);
-        ExecutorService pool = ThreadPools.createPool(
-                task -> new Thread(task) {
-                    @Override
-                    public synchronized void start() {
-                        if (shortage.get()) {
-                            throw new OutOfMemoryError("unable to create native thread");
-                        }
-                        super.start();
-                    }
-                },
-                1);
+        ExecutorService pool = createSerialPool(shortage);
         BlockingQueue<Integer> results = new LinkedBlockingQueue<>();
         pool.execute(() -> results.add(1));
         pool.execute(() -> results.add(2));
         shortage.set(false);
         assertThat(results.poll(60, TimeUnit.SECONDS)).isEqualTo(1);
         assertThat(results.poll(60, TimeUnit.SECONDS)).isEqualTo(2);
+        pool.shutdown();
+    }
+
+    @Test
+    void runsTasksInOrderDuringThreadShortage() throws InterruptedException {
+        ExecutorService pool = createSerialPool(new AtomicBoolean(true));
+        BlockingQueue<Integer> results = new LinkedBlockingQueue<>();
+        IntStream.range(0, 1000).forEach(index -> pool.execute(() -> results.add(index)));
+        for (int index = 0; index < 1000; index++) {
+            assertThat(results.poll(20, TimeUnit.SECONDS)).isEqualTo(index);
+        }
+        assertThat(ThreadPools.stopPool(pool)).isTrue();
+    }
+
+    @Test
+    void waitsForTaskOnSpareThreadAfterThreadShortage() throws InterruptedException {
+        AtomicBoolean shortage = new AtomicBoolean(true);
+        ExecutorService pool = createSerialPool(shortage);
+        BlockingQueue<Integer> results = new LinkedBlockingQueue<>();
+        Semaphore firstTaskEnd = new Semaphore(0);
+        try {
+            pool.execute(() -> {
+                results.add(1);
+                firstTaskEnd.acquireUninterruptibly();
+            });
+            assertThat(results.poll(20, TimeUnit.SECONDS)).isEqualTo(1);
+            shortage.set(false);
+            pool.execute(() -> results.add(2));
+            assertThat(results.poll(2, TimeUnit.SECONDS)).isNull();
+        } finally {
+            firstTaskEnd.release();
+        }
+        assertThat(results.poll(20, TimeUnit.SECONDS)).isEqualTo(2);
         pool.shutdown();
     }
 
@@ -49,5 +74,19 @@ class ThreadPoolsTest {
         CountDownLatch completion = new CountDownLatch(1);
         ThreadPools.scheduleTask(pool, Duration.ZERO, completion::countDown);
         assertThat(completion.await(60, TimeUnit.SECONDS)).isTrue();
+    }
+
+    private static ExecutorService createSerialPool(AtomicBoolean shortage) {
+        return ThreadPools.createPool(
+                task -> new Thread(task) {
+                    @Override
+                    public synchronized void start() {
+                        if (shortage.get()) {
+                            throw new OutOfMemoryError("unable to create native thread");
+                        }
+                        super.start();
+                    }
+                },
+                1);
     }
 }
