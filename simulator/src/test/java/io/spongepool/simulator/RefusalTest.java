@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.owner.transfer.BlockedEvictions;
 import io.spongepool.core.status.Metric;
 import io.spongepool.simulator.model.SimulatedNode;
 import java.util.List;
@@ -168,6 +169,39 @@ class RefusalTest {
         writeFiles(new SimulatedClient(cluster.nodes.get(1), 2, cluster.failures::add), 1000);
         assertRefusal();
         assertThat(countDegradedStripes()).isZero();
+    }
+
+    @Test
+    void drainIsNotBlockedWhileOnlyDestinationRestarts() {
+        SimulatedNode destination = startDrainWithoutDestination();
+        cluster.queue.schedule(30 * SECOND, () -> cluster.startNode(destination));
+        assertThat(cluster.queue.runUntil(this::isDrainBlocked, 70 * SECOND)).isFalse();
+        assertThat(destination.getStatus().get(Metric.LENT_BYTES)).isPositive();
+    }
+
+    @Test
+    void drainIsBlockedIfOnlyDestinationStaysDown() {
+        startDrainWithoutDestination();
+        assertThat(cluster.queue.runUntil(this::isDrainBlocked, 70 * SECOND)).isTrue();
+    }
+
+    /** Returns the only node outside the owner's stripes, which has just been killed. */
+    private SimulatedNode startDrainWithoutDestination() {
+        cluster = new StatusFixture(1, 5);
+        SimulatedNode destination = cluster.nodes.get(3);
+        cluster.killNode(destination);
+        cluster.queue.runFor(60 * SECOND);
+        cluster.writeFile();
+        cluster.startNode(destination);
+        cluster.queue.runFor(10 * SECOND);
+        cluster.killNode(destination);
+        cluster.nodes.get(1).execute(core -> core.getAdminService().drain());
+        return destination;
+    }
+
+    private boolean isDrainBlocked() {
+        return cluster.owner.getStatus().summary().inferDetails().problems().stream()
+                .anyMatch(problem -> problem.title().equals(BlockedEvictions.PROBLEM_TITLE));
     }
 
     private long countDegradedStripes() {

@@ -8,15 +8,20 @@ import io.spongepool.core.membership.ClusterView;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.peer.WorkingSet;
+import io.spongepool.core.status.HolderState;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every member for its capacity before an append is refused, and adopts those with space. */
@@ -56,6 +61,9 @@ public final class CapacitySweep {
 
     private long nextStartNanos = Durations.NEVER;
 
+    private boolean outageCheckRequested;
+    private long lastOutageNanos = Durations.NEVER;
+
     public CapacitySweep(
             NodeContext context,
             Membership membership,
@@ -85,6 +93,16 @@ public final class CapacitySweep {
         }
     }
 
+    /** Has the running or the next sweep update {@link #getLastOutageNanos}, although no append is blocked. */
+    public void requestOutageCheck() {
+        outageCheckRequested = true;
+    }
+
+    /** Returns the running time of the last sweep that may have missed a member which is restarting or cut off. */
+    public long getLastOutageNanos() {
+        return lastOutageNanos;
+    }
+
     /** Starts a sweep unless one is running or has just ended. */
     public void requestSweep(int slotBytes) {
         if (running || context.getNanos() < nextStartNanos) {
@@ -109,6 +127,7 @@ public final class CapacitySweep {
     private void probeMembers(int slotBytes) {
         if (machinesWithSpace.size() > 2 * context.settings.getStripeWidth()) {
             unprobedNodes.clear();
+            outageCheckRequested = false;
         }
         while (probeCount < MAX_CONCURRENT_PROBES && !unprobedNodes.isEmpty()) {
             NodeInfo node = unprobedNodes.remove();
@@ -124,12 +143,12 @@ public final class CapacitySweep {
         if (probeCount > 0) {
             return;
         }
-        if (machinesWithSpace.size() >= 2 || blockedSlotBytes == 0) {
-            finishSweep();
+        if (machinesWithSpace.size() < 2 && blockedSlotBytes > 0) {
+            finishSweepWithView(machines -> reportFull(slotBytes, machines));
+        } else if (outageCheckRequested) {
+            finishSweepWithView(unused -> {});
         } else {
-            // Samples omit the members that are restarting, and this node may never have heard from them.
-            membership.fetchClusterView(
-                    Callback.of(view -> reportFull(slotBytes, view), failure -> reportFull(slotBytes, null)));
+            finishSweep();
         }
     }
 
@@ -138,9 +157,35 @@ public final class CapacitySweep {
         nextStartNanos = context.getNanos() + MIN_INTERVAL_NANOS + answeredAddresses.size() * INTERVAL_PER_MEMBER_NANOS;
     }
 
-    private void reportFull(int slotBytes, @Nullable ClusterView view) {
-        finishSweep();
-        Set<String> machines = unansweredMembers.recordSweep(probedNodes, answeredAddresses, view);
+    /** {@code callback} receives the machines that have not answered and may return. */
+    private void finishSweepWithView(Consumer<Set<String>> callback) {
+        Consumer<@Nullable ClusterView> onView = view -> {
+            finishSweep();
+            outageCheckRequested = false;
+            Set<String> machines = unansweredMembers.recordSweep(probedNodes, answeredAddresses, view);
+            if (!converged || machines.stream().anyMatch(machine -> !isRetired(machine, view))) {
+                lastOutageNanos = context.getRunningNanos();
+            }
+            callback.accept(machines);
+        };
+        // Samples omit the members that are restarting, and this node may never have heard from them.
+        membership.fetchClusterView(Callback.of(onView::accept, failure -> onView.accept(null)));
+    }
+
+    /** The trackers list a drained node that was stopped as drained, and then not at all. It would take no chunk. */
+    private static boolean isRetired(String machineId, @Nullable ClusterView view) {
+        return view != null
+                && view.roster() != null
+                && view.unansweredSeeds().isEmpty()
+                && Stream.concat(
+                                view.listSilentMembers().stream().map(SilentMember::node),
+                                view.members().stream()
+                                        .filter(member -> member.state() != HolderState.DRAINED)
+                                        .map(NodeSummary::node))
+                        .noneMatch(node -> node.machineId().equals(machineId));
+    }
+
+    private void reportFull(int slotBytes, Set<String> machines) {
         machines.addAll(machinesWithSpace);
         machines.addAll(failingMachines);
         listener.onFull(slotBytes, answeredAddresses.size(), !converged || machines.size() >= 2);

@@ -5,6 +5,7 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.owner.peer.HolderTable;
+import io.spongepool.core.owner.placement.CapacitySweep;
 import io.spongepool.core.status.Problem;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,9 +24,11 @@ public final class BlockedEvictions {
 
     private final NodeContext context;
     private final HolderTable holders;
+    private final CapacitySweep sweep;
     private final Map<NodeInfo, Interval> intervalsByHolder = new LinkedHashMap<>();
 
-    BlockedEvictions(NodeContext context, HolderTable holders) {
+    BlockedEvictions(NodeContext context, HolderTable holders, CapacitySweep sweep) {
+        this.sweep = sweep;
         this.context = context;
         this.holders = holders;
         context.problems.addSource(this::listProblems);
@@ -42,8 +45,12 @@ public final class BlockedEvictions {
             return;
         }
         long now = context.getRunningNanos();
-        intervalsByHolder.merge(
+        Interval interval = intervalsByHolder.merge(
                 holder, new Interval(now, now), (previous, unused) -> new Interval(previous.startNanos(), now));
+        // The check queries the trackers, which a short lack of room does not justify.
+        if (now - interval.startNanos() >= EXPIRY_NANOS) {
+            sweep.requestOutageCheck();
+        }
     }
 
     private List<Problem> listProblems() {
@@ -52,13 +59,18 @@ public final class BlockedEvictions {
             return List.of();
         }
         return intervalsByHolder.entrySet().stream()
-                .filter(entry -> entry.getValue().endNanos() - entry.getValue().startNanos() >= MIN_DURATION_NANOS)
+                .filter(entry -> isBlocked(entry.getValue()))
                 .map(entry -> Problem.createWarning(
                         PROBLEM_TITLE,
                         formatMessagePrefix(entry.getKey().address())
                                 + " because neither their owner nor a machine outside their stripes has room;"
                                 + " add room, or let the owner's tasks finish"))
                 .toList();
+    }
+
+    /** A member that has not answered may have room, so only the time since its outage counts. */
+    private boolean isBlocked(Interval interval) {
+        return interval.endNanos() - Math.max(interval.startNanos(), sweep.getLastOutageNanos()) >= MIN_DURATION_NANOS;
     }
 
     private boolean isHolderRestarting() {

@@ -61,7 +61,7 @@ public final class Relocator {
         this.mover = mover;
         this.restager = restager;
         this.progress = progress;
-        this.blockedEvictions = new BlockedEvictions(context, holders);
+        this.blockedEvictions = new BlockedEvictions(context, holders, sweep);
     }
 
     /** Returns the buffer budget of evictions, and separately that of repairs. */
