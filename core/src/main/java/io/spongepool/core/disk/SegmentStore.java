@@ -551,12 +551,17 @@ public final class SegmentStore implements DiskStore {
         return sum;
     }
 
-    private long sumOverHealthySpaces(ToLongFunction<FileSystemSpace> value) {
+    /** A slot cannot span file systems, so the room for the last slot counts on only one of them. */
+    private long sumOverHealthySpaces(ToLongFunction<FileSystemSpace> spaceBytes) {
         long sum = 0;
+        long maxRemainderBytes = 0;
         for (FileSystemSpace space : context.spacesById.values()) {
-            sum += Volume.isAnyHealthy(space.volumes) ? value.applyAsLong(space) : 0;
+            long bytes = Volume.isAnyHealthy(space.volumes) ? spaceBytes.applyAsLong(space) : 0;
+            long remainderBytes = Math.min(bytes, context.writer.getMaxSlotBytes());
+            sum += bytes - remainderBytes;
+            maxRemainderBytes = Math.max(maxRemainderBytes, remainderBytes);
         }
-        return sum;
+        return sum + maxRemainderBytes;
     }
 
     private Segment getSegment(DiskAddress slot) {

@@ -81,6 +81,7 @@ final class SlotWriter {
     private final List<Request> deferredRequests = new ArrayList<>();
 
     private long deferredBytes;
+    private int maxSlotBytes;
     private int lastVolumeIndex;
     private long externalBytes;
     private long copyingBytes;
@@ -116,6 +117,11 @@ final class SlotWriter {
 
     long getDeferredBytes() {
         return deferredBytes;
+    }
+
+    /** Returns the length of the longest slot so far. */
+    int getMaxSlotBytes() {
+        return maxSlotBytes;
     }
 
     void setExternalBytes(long bytes) {
@@ -176,6 +182,7 @@ final class SlotWriter {
 
     private void submitRequest(Request request) {
         int length = request.getSlotBytes();
+        maxSlotBytes = Math.max(maxSlotBytes, length);
         boolean permitted = request.failureCount() <= context.volumes.size() && getUnallocatedBytes() >= length;
         Volume volume = permitted ? selectVolume(length) : null;
         if (volume == null && permitted && mayHaveRoom(length)) {

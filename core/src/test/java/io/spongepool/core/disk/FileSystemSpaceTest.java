@@ -102,6 +102,22 @@ class FileSystemSpaceTest extends StoreTestBase {
         assertThat(store.getFileSystemBytes()).isEqualTo(1000 * MIB);
     }
 
+    @Test
+    void acceptsAllSlotsThatFitAvailableBytesOfSeveralDisks() {
+        disk.sizeBytes = 10 * MIB + 3 * MIB / 4;
+        otherDisk.sizeBytes = disk.sizeBytes;
+        startStore(disk, otherDisk);
+        writeSlots(1, MIB, 1);
+
+        while (store.getAvailableBytes() >= MIB) {
+            int slotCount = (int) (store.getAvailableBytes() / MIB);
+            assertThat(writeSlots(slotCount, MIB, 1)).hasSize(slotCount);
+        }
+
+        assertThat(store.getAvailableBytes()).isEqualTo(3 * MIB / 4);
+        assertThat(store.getMaxAvailableBytes()).isEqualTo(3 * MIB / 4);
+    }
+
     private void writeTaskBytes(ScriptedFiles files, long bytes) {
         files.sizeBytes -= bytes;
         store.setExternalBytes(bytes);

@@ -55,7 +55,10 @@ public final class ForeignFiles {
         }
     }
 
-    /** Returns the bytes of {@code file} that are not in holes, or 0 if it is gone. Tasks set the length in advance on XFS. */
+    /**
+     * Returns the bytes of {@code file} up to the end of its data, or 0 if it is gone. Tasks set the length in advance on
+     * XFS. Holes between data are pages that the task may fill without a grant, and count up to the size of the data.
+     */
     public static long countDataBytes(Path file) {
         int descriptor = openForWriting(file);
         if (descriptor < 0) {
@@ -67,10 +70,11 @@ public final class ForeignFiles {
             long bytes = 0;
             for (long endOffset = 0; ; ) {
                 long startOffset = Libc.lseek(descriptor, endOffset, NativeFile.SEEK_DATA);
-                endOffset = startOffset < 0 ? -1 : Libc.lseek(descriptor, startOffset, NativeFile.SEEK_HOLE);
-                if (endOffset <= startOffset) {
-                    return bytes;
+                long holeOffset = startOffset < 0 ? -1 : Libc.lseek(descriptor, startOffset, NativeFile.SEEK_HOLE);
+                if (holeOffset <= startOffset) {
+                    return Math.min(endOffset, 2 * bytes);
                 }
+                endOffset = holeOffset;
                 bytes += endOffset - startOffset;
             }
         } finally {
