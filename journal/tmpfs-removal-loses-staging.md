@@ -18,6 +18,6 @@
 - **Cost** (estimated). A map update for each log record. Up to 32 MiB/s of copies while chunks wait in staging. Up to `staging.size`
   of page cache and disk space outside `disk.size`, and at most a quarter of the available space. Without disks, the log's length
   in the socket's file system.
-- **Cost** ([measured](cost-of-correctness-fixes.md)). The copies are dirty pages outside the node's budget for them. Where they exceed
-  the disk's dirty limit, the kernel writes them, with a seek for each file. A reduced `peak` then takes 42 s instead of 34 s, with 2.7
-  times the owners' seeks. One spill at full size, with a dirty limit above `staging.size`, took 23.1 s instead of 22.6 s.
+- **Cost** ([measured](cost-of-correctness-fixes.md)). A reduced `peak` takes 42 s instead of 34 s, with 2.7 times the owners' seeks.
+  The copies are dirty pages outside the node's budget for them, and probably exceed that scenario's small dirty limit. One spill at
+  full size took 23.1 s instead of 22.6 s.
