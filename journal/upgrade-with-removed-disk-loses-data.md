@@ -9,4 +9,4 @@
 - **What remains.** Another `node.socket` is noticed only if its directory does not exist. A stopped 0.2.0 removes all that it had
   beside its socket, its log has no path, and a waiting client has none open, so nothing else can show the change.
 - **Tests.** `ChangedPathTest.refusesOtherPathAtUpgrade` and `startsWithoutDeadDiskAtUpgradeOnceConfirmed`, and the case.
-- **Cost.** That restart decodes the log once more. If chunk files that are in use were lost under 0.2.0, it needs the confirmation.
+- **Cost.** That restart decodes the log once more. If chunk files that are in use were lost under 0.2.0, it [may need](earlier-loss-blocks-upgrade.md) the confirmation.

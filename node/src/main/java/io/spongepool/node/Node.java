@@ -130,7 +130,8 @@ final class Node {
                 .toList();
         MemoryDirectory memoryFiles = new MemoryDirectory(memoryDirectory, workingDirectories);
         MappedMetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
-        metadataLog.setCopier(resources.registerResource(createLogCopier(memoryDirectory, workingDirectories, disks)));
+        metadataLog.setCopier(
+                resources.registerResource(createLogCopier(memoryDirectory, workingDirectories, disks, disk)));
 
         MappedMemoryStore localMemory = MappedMemoryStore.openLocal(memoryFiles, workers, core);
 
@@ -293,9 +294,12 @@ final class Node {
     }
 
     private LogCopier createLogCopier(
-            Path memoryDirectory, Supplier<List<Path>> workingDirectories, DiskDirectories disks) throws IOException {
+            Path memoryDirectory, Supplier<List<Path>> workingDirectories, DiskDirectories disks, SegmentStore store)
+            throws IOException {
         if (!config.get(Settings.DISK_DIRECTORIES).isEmpty()) {
-            return new LogCopier(memoryDirectory, workingDirectories, disks::isAttached);
+            LogCopier copier = new LogCopier(memoryDirectory, workingDirectories, disks::isAttached);
+            copier.setLengthListener(length -> core.execute(() -> store.setAuxiliaryBytes(length)));
+            return copier;
         }
         List<Path> directories = List.of(LogLocator.getDisklessCopyDirectory(config));
         return new LogCopier(memoryDirectory, () -> directories, Directories::tryCreateOwnDirectory);

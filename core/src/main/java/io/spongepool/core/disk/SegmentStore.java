@@ -97,6 +97,11 @@ public final class SegmentStore implements DiskStore {
                 .forEach(volume -> volume.recordWriteBackFailure(new Failure(Failure.Kind.UNAVAILABLE, message)));
     }
 
+    /** Counts the node's other files in the directories toward the size cap. The samples of free space include them. */
+    public void setAuxiliaryBytes(long bytes) {
+        context.writer.setAuxiliaryBytes(bytes);
+    }
+
     /** Thread-safe. */
     public boolean hasSlots() {
         return hasSlots;

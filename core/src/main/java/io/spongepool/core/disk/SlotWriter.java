@@ -84,6 +84,7 @@ final class SlotWriter {
     private int maxSlotBytes;
     private int lastVolumeIndex;
     private long externalBytes;
+    private long auxiliaryBytes;
     private long copyingBytes;
     private long unsealedBytes;
 
@@ -128,9 +129,13 @@ final class SlotWriter {
         externalBytes = bytes;
     }
 
+    void setAuxiliaryBytes(long bytes) {
+        auxiliaryBytes = bytes;
+    }
+
     /** Returns the part of the size cap that no slot has. */
     long getUnallocatedBytes() {
-        long bytes = context.settings.maxBytes() - externalBytes;
+        long bytes = getMaxChunkFileBytes();
         for (Volume volume : context.volumes) {
             bytes -= volume.slotBytes + volume.unlocatedBytes;
         }
@@ -139,11 +144,16 @@ final class SlotWriter {
 
     /** Returns the part of the size cap that the files do not occupy. */
     long getUnoccupiedBytes() {
-        long bytes = context.settings.maxBytes() - externalBytes - copyingBytes;
+        long bytes = getMaxChunkFileBytes() - copyingBytes;
         for (Volume volume : context.volumes) {
             bytes -= volume.occupiedBytes;
         }
         return bytes;
+    }
+
+    /** Returns the part of the size cap that other files leave to all segments. */
+    private long getMaxChunkFileBytes() {
+        return context.settings.maxBytes() - externalBytes - auxiliaryBytes;
     }
 
     void onTick() {

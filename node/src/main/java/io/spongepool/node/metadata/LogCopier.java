@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class LogCopier implements AutoCloseable {
     private static final long RETRY_INTERVAL_MILLIS = 1000;
     private static final long STOP_TIMEOUT_MILLIS = 1000;
     private static final int BUFFER_BYTES = 64 << 10;
+
+    /** Lengths are reported in whole multiples of this, so a short log takes no chunk's space. */
+    private static final int LENGTH_UNIT_BYTES = 1 << 20;
 
     /** One generation of the log. Its bytes up to the committed length do not change while it is {@link #source}. */
     private static final class Source {
@@ -51,7 +55,9 @@ public final class LogCopier implements AutoCloseable {
     /** Changed, and its bytes read, only while this object is locked. */
     private volatile @Nullable Source source;
 
+    private volatile LongConsumer lengthListener = length -> {};
     private @Nullable Copy copy;
+    private long reportedLength;
 
     /** {@code diskDirectories} lists the working ones, and {@code isAttached} rejects one whose disk is not mounted. */
     public LogCopier(Path memoryDirectory, Supplier<List<Path>> diskDirectories, Predicate<Path> isAttached)
@@ -61,6 +67,11 @@ public final class LogCopier implements AutoCloseable {
         this.diskDirectories = diskDirectories;
         thread.setDaemon(true);
         thread.start();
+    }
+
+    /** {@code listener} receives the copy's length, on the copying thread. Set it before the first snapshot. */
+    public void setLengthListener(LongConsumer listener) {
+        lengthListener = listener;
     }
 
     /** Call it when {@code active} has a new snapshot, before the previous file is changed or unmapped. */
@@ -101,12 +112,21 @@ public final class LogCopier implements AutoCloseable {
             while (stopSignal.getCount() > 0) {
                 var unused = changeSignal.tryAcquire(IDLE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
                 changeSignal.drainPermits();
-                unused = stopSignal.await(
-                        updateCopy() ? MIN_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                boolean updated = updateCopy();
+                reportLength();
+                unused = stopSignal.await(updated ? MIN_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             }
             updateCopy();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void reportLength() {
+        long length = copy == null ? 0 : copy.length() - copy.length() % LENGTH_UNIT_BYTES;
+        if (length != reportedLength) {
+            reportedLength = length;
+            lengthListener.accept(length);
         }
     }
 

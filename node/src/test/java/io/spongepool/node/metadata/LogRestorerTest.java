@@ -35,6 +35,8 @@ class LogRestorerTest {
     @TempDir
     Path disk;
 
+    private volatile long reportedCopyBytes;
+
     @Test
     void losesNothingAfterFlipOfAnyByteOfTheLog() throws IOException {
         writeLog(RECORDS, List.of());
@@ -138,9 +140,23 @@ class LogRestorerTest {
         assertThat(restoreAndReplay()).isEmpty();
     }
 
+    @Test
+    void reportsLengthOfCopyInWholeMebibytes() throws IOException {
+        writeLog(
+                Stream.concat(
+                                Stream.of(STARTED),
+                                LongStream.range(1, 150_000).mapToObj(SampleRecords::createCopyStored))
+                        .toList(),
+                List.of());
+        long expectedBytes = Files.size(listCopies().get(0)) >> 20 << 20;
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(reportedCopyBytes).isPositive().isEqualTo(expectedBytes));
+    }
+
     private void writeLog(List<LogRecord> copiedRecords, List<LogRecord> uncopiedRecords) throws IOException {
         try (MappedMetadataLog log = MappedMetadataLog.open(new MemoryDirectory(memory, List::of), 0)) {
             try (LogCopier copier = new LogCopier(memory, () -> List.of(memory, disk), disk::equals)) {
+                copier.setLengthListener(length -> reportedCopyBytes = length);
                 log.setCopier(copier);
                 log.replay(record -> {});
                 log.compact(output -> {});

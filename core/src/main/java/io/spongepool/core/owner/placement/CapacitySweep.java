@@ -169,7 +169,7 @@ public final class CapacitySweep {
             callback.accept(machines);
         };
         // Samples omit the members that are restarting, and this node may never have heard from them.
-        membership.fetchClusterView(Callback.of(onView::accept, failure -> onView.accept(null)));
+        membership.fetchClusterView(Callback.of(onView, failure -> onView.accept(null)));
     }
 
     /** The trackers list a drained node that was stopped as drained, and then not at all. It would take no chunk. */
