@@ -137,6 +137,18 @@
               <shadedArtifactAttached>true</shadedArtifactAttached>
               <shadedClassifierName>all</shadedClassifierName>
               <createDependencyReducedPom>false</createDependencyReducedPom>
+              <!-- This jar precedes an agent's on the class path, and must not replace the adapter of an earlier release.
+                   The client keeps its names, because its API is stable and a job may use it. -->
+              <relocations>
+                <relocation>
+                  <pattern>io.spongepool</pattern>
+                  <shadedPattern>io.spongepool.hadoop.shaded</shadedPattern>
+                  <includes>
+                    <include>io.spongepool.adapter.**</include>
+                    <include>io.spongepool.hadoop.RunInputStream</include>
+                  </includes>
+                </relocation>
+              </relocations>
             </configuration>
           </execution>
         </executions>

@@ -69,7 +69,21 @@
                 <relocations>
                   <relocation>
                     <pattern>org.objectweb.asm</pattern>
-                    <shadedPattern>io.spongepool.agent.asm</shadedPattern>
+                    <shadedPattern>io.spongepool.shaded.asm</shadedPattern>
+                  </relocation>
+                  <!-- A jar of another release may precede the agent's on the class path. Jobs name the Hadoop plugins,
+                       so their package keeps its name, and the agents call only these two of its classes. -->
+                  <relocation>
+                    <pattern>io.spongepool</pattern>
+                    <shadedPattern>io.spongepool.shaded</shadedPattern>
+                    <includes>
+                      <include>io.spongepool.adapter.**</include>
+                      <include>io.spongepool.agent.**</include>
+                      <include>io.spongepool.client.**</include>
+                      <include>io.spongepool.protocol.**</include>
+                      <include>io.spongepool.hadoop.ContainerTerminator</include>
+                      <include>io.spongepool.hadoop.RunInputStream</include>
+                    </includes>
                   </relocation>
                 </relocations>
                 <transformers>

@@ -155,17 +155,27 @@ public final class SpillStore implements AutoCloseable {
      * @throws IOException if a file is lost or cannot be copied, in which case the remaining files stay in Spongepool
      */
     public void migrateToLocalDisk(String reason) throws IOException {
-        synchronized (this) {
-            if (bypass == null) {
-                bypass = new Fallback(SpillCounter.FALLBACK_UNSUPPORTED, reason);
-            }
-            isMigrating = true;
-            if (!poolFiles.isEmpty()) {
-                applyBypass();
-            }
-        }
+        beginMigration(reason);
         for (StoredFile file : poolFiles) {
-            file.migrateHead();
+            file.migrateHead(/* recordsLoss= */ true);
+        }
+    }
+
+    /** As {@link #migrateToLocalDisk}, for files that may never be read: a lost one counts only when it is read. */
+    public void migrateIdleFiles(String reason) throws IOException {
+        beginMigration(reason);
+        for (StoredFile file : poolFiles) {
+            file.migrateHead(/* recordsLoss= */ false);
+        }
+    }
+
+    private synchronized void beginMigration(String reason) {
+        if (bypass == null) {
+            bypass = new Fallback(SpillCounter.FALLBACK_UNSUPPORTED, reason);
+        }
+        isMigrating = true;
+        if (!poolFiles.isEmpty()) {
+            applyBypass();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.spongepool.adapter;
 
 import io.spongepool.client.SpillFile;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -133,18 +134,28 @@ public final class StoredFile {
         return head != null;
     }
 
-    /** Copies the head of a sealed file to local disk, and then frees it in Spongepool. Idempotent. */
-    synchronized void migrateHead() throws IOException {
+    /**
+     * Copies the head of a sealed file to local disk, and then frees it in Spongepool. Idempotent.
+     *
+     * @param recordsLoss whether a failed read enters the {@link FailureRecord}
+     */
+    synchronized void migrateHead(boolean recordsLoss) throws IOException {
         if (head == null || !isSealed || isDeleted || migratedHead != null) {
             return;
         }
         long headLength = getLength() - tail.getLength();
         LocalTail copy = new LocalTail(store, name + ".head", allocator);
-        try (RangeReader reader = createReader()) {
+        try (DataInputStream input = headLength == 0 ? null : openHead(head, recordsLoss)) {
             byte[] buffer = new byte[COPY_BUFFER_BYTES];
-            while (copy.getLength() < headLength) {
+            while (input != null && copy.getLength() < headLength) {
                 int count = (int) Math.min(buffer.length, headLength - copy.getLength());
-                copy.write(buffer, 0, reader.readBytes(copy.getLength(), buffer, 0, count));
+                checkReadable();
+                try {
+                    input.readFully(buffer, 0, count);
+                } catch (IOException | RuntimeException | Error e) {
+                    throw handleMigrationFailure(e, recordsLoss);
+                }
+                copy.write(buffer, 0, count);
             }
             copy.close();
         } catch (IOException | RuntimeException | Error e) {
@@ -191,7 +202,7 @@ public final class StoredFile {
         }
         if (store.isMigrating()) {
             try {
-                migrateHead();
+                migrateHead(/* recordsLoss= */ true);
             } catch (IOException e) {
                 throw handleWriteFailure(e);
             }
@@ -233,6 +244,18 @@ public final class StoredFile {
         if (!isDeleted && !store.isClosed()) {
             failureRecord.recordFailure(operation, name, cause);
         }
+    }
+
+    private DataInputStream openHead(SpillFile poolFile, boolean recordsLoss) throws IOException {
+        try {
+            return new DataInputStream(poolFile.openInputStream());
+        } catch (IOException e) {
+            throw handleMigrationFailure(e, recordsLoss);
+        }
+    }
+
+    private IOException handleMigrationFailure(Throwable cause, boolean recordsLoss) {
+        return recordsLoss ? handleReadFailure(cause) : failureRecord.describeFailure("read", name, cause);
     }
 
     private RangeReader createReader() throws IOException {

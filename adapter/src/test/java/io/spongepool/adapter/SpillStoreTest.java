@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.spongepool.client.AdminClient;
 import io.spongepool.node.cluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
@@ -263,6 +264,26 @@ class SpillStoreTest {
             assertThatThrownBy(() -> store.migrateToLocalDisk("the test asks for it"))
                     .hasMessageContaining("absent");
             verifyContent(file, 300_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recordsLossOfIdleFileOnlyIfItIsRead(boolean isIdle) throws IOException {
+        try (SpillStore store = createStore(0);
+                AdminClient admin = AdminClient.open(cluster.getNode(0).getSocket())) {
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> cluster.getNode(0).getMetric("SESSIONS") == 0);
+            StoredFile file = writeFile(store, "run", 24 << 20);
+            admin.endSession(admin.getStatus("sessions").replaceFirst("(?s).*?\"id\":\"([0-9a-f]{32}).*", "$1"));
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> cluster.getNode(0).getMetric("SESSIONS") == 0);
+
+            assertThatThrownBy(isIdle ? () -> store.migrateIdleFiles("idle") : () -> store.migrateToLocalDisk("in use"))
+                    .hasMessageContaining("could not read");
+            assertThat(store.getFailureRecord().hasFailed()).isEqualTo(!isIdle);
+            assertThatThrownBy(() -> file.openInputStream().readAllBytes()).hasMessageContaining("spill file run");
+            assertThat(store.getFailureRecord().hasFailed()).isTrue();
         }
     }
 

@@ -17,8 +17,9 @@ public final class MapReducePluginHooks {
 
     public static Class<?>[] selectCollectors(JobConf job, String property, Class<?>[] defaultClasses) {
         applySocket(job);
+        boolean isReplaced = isDefaultOfHiveJob(job, property);
         return Arrays.stream(job.getClasses(property, defaultClasses))
-                .map(type -> type == MapOutputBuffer.class ? SpongepoolMapOutputCollector.class : type)
+                .map(type -> isReplaced && type == MapOutputBuffer.class ? SpongepoolMapOutputCollector.class : type)
                 .toArray(Class<?>[]::new);
     }
 
@@ -26,7 +27,14 @@ public final class MapReducePluginHooks {
             JobConf job, String property, Class<? extends T> defaultClass, Class<T> pluginInterface) {
         applySocket(job);
         Class<?> type = job.getClass(property, defaultClass, pluginInterface);
-        return type == Shuffle.class ? SpongepoolShuffle.class : type;
+        return type == Shuffle.class && isDefaultOfHiveJob(job, property) ? SpongepoolShuffle.class : type;
+    }
+
+    /** A job or a site that names Hadoop's own class has opted out. The job's file records each property's source. */
+    private static boolean isDefaultOfHiveJob(JobConf job, String property) {
+        String[] sources = job.getPropertySources(property);
+        return job.get("hive.exec.plan") != null
+                && (sources == null || Arrays.asList(sources).contains("mapred-default.xml"));
     }
 
     private static void applySocket(JobConf job) {

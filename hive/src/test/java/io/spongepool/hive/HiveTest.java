@@ -88,12 +88,15 @@ class HiveTest extends AbstractYarnTest {
                 "SET hive.exec.mode.local.auto=true",
                 "local" + query,
                 "SET hive.exec.mode.local.auto=false",
+                "SET mapreduce.job.map.output.collector.class=org.apache.hadoop.mapred.MapTask$MapOutputBuffer",
+                "SET mapreduce.job.reduce.shuffle.consumer.plugin.class=org.apache.hadoop.mapreduce.task.reduce.Shuffle",
+                "opt-out" + query,
                 setUp.replaceAll("-javaagent:[^;]*", "-server") + "off" + query);
         HadoopProcess client = script.startSession(
                 yarn, directory.resolve("agent"), List.of(MAPREDUCE, "-Dmapreduce.task.io.sort.mb=2"));
         Map<String, JobResult> results = waitForResults(client);
 
-        assertThat(results).hasSize(4).allSatisfy((name, result) -> {
+        assertThat(results).hasSize(5).allSatisfy((name, result) -> {
             assertThat(result.digest()).isEqualTo(results.get("off").digest());
             assertThat(result.getCounter("SPILLED_BYTES") > 0).as(name).isEqualTo(name.equals("yarn"));
         });

@@ -30,6 +30,10 @@ final class BagStores {
     private final Map<Thread, Task> tasks = new HashMap<>();
     private final List<SharedStore> stores = new ArrayList<>();
     private @Nullable SharedStore currentStore;
+
+    /** Of the latest task that has ended. On Tez, its combiner may still spill while its outputs close. */
+    private boolean wasLastAttempt;
+
     private boolean hasShutdownHook;
     private boolean isReleaserRunning;
 
@@ -54,6 +58,7 @@ final class BagStores {
 
         long lastWriterEndNanos;
         boolean isReleased;
+        boolean hasFailedBeforeLatestTask;
 
         SharedStore(SpillStore store, boolean isLastAttempt) {
             this.store = store;
@@ -67,10 +72,12 @@ final class BagStores {
         // The failures of the JVM's earlier tasks must not fail this one.
         for (SharedStore shared : new ArrayList<>(stores)) {
             if (shared.store.getFailureRecord().hasFailed()) {
-                closeStore(shared);
+                shared.hasFailedBeforeLatestTask = true;
+                currentStore = shared == currentStore ? null : currentStore;
+                closeFailedStore(shared);
             }
         }
-        tasks.put(Thread.currentThread(), new Task(isLastAttempt, new ArrayList<>(stores)));
+        tasks.put(Thread.currentThread(), new Task(isLastAttempt, listStoresOfLatestTask()));
     }
 
     synchronized void endTask() {
@@ -85,7 +92,7 @@ final class BagStores {
     /** Throws if spilled data was lost since the start of this thread's task, or of the latest task if it has none. */
     synchronized void checkOutput() {
         Task task = tasks.get(Thread.currentThread());
-        for (SharedStore shared : task == null ? stores : task.readableStores) {
+        for (SharedStore shared : task == null ? listStoresOfLatestTask() : task.readableStores) {
             shared.store.getFailureRecord().checkOutput();
         }
     }
@@ -101,7 +108,8 @@ final class BagStores {
     /** Returns the store for a new file. */
     synchronized SpillStore getOrCreateStore() throws IOException {
         removeTerminatedTasks();
-        boolean isLastAttempt = tasks.values().stream().anyMatch(task -> task.isLastAttempt);
+        boolean isLastAttempt =
+                tasks.isEmpty() ? wasLastAttempt : tasks.values().stream().anyMatch(task -> task.isLastAttempt);
         SharedStore shared = currentStore;
         if (shared == null || shared.isLastAttempt != isLastAttempt) {
             shared = createStore(isLastAttempt);
@@ -110,6 +118,12 @@ final class BagStores {
         shared.writers.addAll(tasks.values());
         startReleaser();
         return shared.store;
+    }
+
+    private List<SharedStore> listStoresOfLatestTask() {
+        List<SharedStore> latestStores = new ArrayList<>(stores);
+        latestStores.removeIf(shared -> shared.hasFailedBeforeLatestTask);
+        return latestStores;
     }
 
     private SharedStore createStore(boolean isLastAttempt) throws IOException {
@@ -147,6 +161,7 @@ final class BagStores {
 
     private void removeTask(Thread thread) {
         Task task = tasks.remove(thread);
+        wasLastAttempt = task == null ? wasLastAttempt : task.isLastAttempt;
         for (SharedStore shared : stores) {
             if (shared.writers.remove(task)) {
                 shared.lastWriterEndNanos = System.nanoTime();
@@ -201,18 +216,30 @@ final class BagStores {
 
     /** Holds no lock during the copy, which must not delay running tasks. */
     private void releaseStore(SharedStore shared) {
+        if (shared.store.getFailureRecord().hasFailed()) {
+            closeFailedStore(shared);
+            return;
+        }
         if (!shared.isReleased && shared.store.hasFiles()) {
             System.gc();
             System.runFinalization();
             try {
-                shared.store.migrateToLocalDisk("a bag outlives its task");
+                shared.store.migrateIdleFiles("a bag outlives its task");
             } catch (IOException e) {
                 LoggerFactory.getLogger(BagStores.class).warn("Cannot move a bag of a finished task to local disk", e);
             }
             shared.isReleased = true;
         }
         shared.store.closeSessionIfMigrated();
-        if (!shared.store.hasFiles() || shared.store.getFailureRecord().hasFailed()) {
+        if (!shared.store.hasFiles() && !shared.store.getFailureRecord().hasFailed()) {
+            closeStore(shared);
+        }
+    }
+
+    /** Does nothing while a task that the loss affects is running, because a closed store no longer aborts it. */
+    private synchronized void closeFailedStore(SharedStore shared) {
+        removeTerminatedTasks();
+        if (tasks.values().stream().noneMatch(task -> task.readableStores.contains(shared))) {
             closeStore(shared);
         }
     }

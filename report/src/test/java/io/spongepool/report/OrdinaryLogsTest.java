@@ -103,6 +103,22 @@ class OrdinaryLogsTest {
         assertThat(runReport("--json", log).getOnlyJob().get("status").asText()).isEqualTo("failed");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, failed", "false, finished"})
+    void keepsSparkFailureOnlyIfSuccessfulJobIsConcurrent(boolean isConcurrent, String expectedStatus)
+            throws IOException {
+        String start = "{\"Event\":\"SparkListenerJobStart\",\"Job ID\":9}\n";
+        String failure = """
+                {"Event":"SparkListenerJobStart","Job ID":8}
+                {"Event":"SparkListenerJobEnd","Job ID":8,"Job Result":{"Exception":{"Message":"Job aborted"}}}
+                """;
+        Path log = writeSparkLog((isConcurrent ? start + failure : failure + start) + """
+                {"Event":"SparkListenerJobEnd","Job ID":9,"Job Result":{"Result":"JobSucceeded"}}
+                """);
+
+        assertThat(runReport("--json", log).getOnlyJob().get("status").asText()).isEqualTo(expectedStatus);
+    }
+
     /** Each of 30 tasks of one minute saves 1.875 ms for each of its 4,096 MiB. */
     @ParameterizedTest
     @CsvSource({"1, 30", "3, 10", "30, 1"})

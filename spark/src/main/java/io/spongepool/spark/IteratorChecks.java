@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.ListIterator;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import scala.Function1;
 import scala.collection.BufferedIterator;
@@ -24,6 +25,9 @@ public final class IteratorChecks {
 
     /** About one for each running task. */
     private static final List<Registration> REGISTRATIONS = new CopyOnWriteArrayList<>();
+
+    /** The local classes that {@code reduceLeft}, {@code foldLeft} and others of Scala 2.12 use in place of lambdas. */
+    private static final Pattern SCALA_ACTION_CLASS = Pattern.compile("scala\\.collection\\..*\\$[0-9]+");
 
     private static final class Registration {
         final Object iterator;
@@ -169,7 +173,8 @@ public final class IteratorChecks {
                 return false;
             }
         }
-        return action.getClass().isSynthetic();
+        return action.getClass().isSynthetic()
+                || SCALA_ACTION_CLASS.matcher(action.getClass().getName()).matches();
     }
 
     private static boolean isLibraryClass(Class<?> type) {

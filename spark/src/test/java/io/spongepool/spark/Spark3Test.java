@@ -39,6 +39,16 @@ class Spark3Test extends AbstractSparkTest {
     }
 
     @Test
+    void keepsSpillsOfBuiltInActionsInPool() throws IOException {
+        try (JobProcess job = startJob("actions", getAgentOptions(), List.of(SparkRuntime.SPILL_THRESHOLD + 10_000))) {
+            assertThat(job.waitForResults())
+                    .containsExactly("[50000, 50000, 3, 0, 1249975000, 1249975000, 1249975000]");
+            assertThat(job.findLogLines("files to Spongepool")).hasSizeGreaterThanOrEqualTo(7);
+            assertThat(job.findLogLines("spills to local disk")).isEmpty();
+        }
+    }
+
+    @Test
     void runsFirstTaskAfterAgentJarIsDeleted() throws IOException {
         Path jar = Files.copy(
                 Path.of(System.getProperty("agent.jar")), createJobDirectory().resolve("agent.jar"));

@@ -8,6 +8,7 @@ import io.spongepool.agent.Payloads;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -85,6 +86,8 @@ public final class SparkJobs {
                 return awaitRelease(arguments[1], runSqlOperators(spark) + " " + runRddOperators(spark));
             case "chained-operators":
                 return runChainedOperators(spark).toString();
+            case "actions":
+                return runActions(spark).toString();
             case "barrier":
                 return runSingleTaskSort(spark, attemptNumber -> JobBarrier.awaitRelease(arguments[1]));
             case "idle-executor":
@@ -184,6 +187,24 @@ public final class SparkJobs {
                                 .collect(Collectors.toList())
                                 .toString())
                         .sortByKey(true, 1)));
+    }
+
+    private static List<Long> runActions(SparkSession spark) {
+        JavaPairRDD<Long, Long> sorted = spark.range(0, 50_000, 1, 1)
+                .javaRDD()
+                .mapToPair(id -> new Tuple2<>(-id, id))
+                .sortByKey(true, 1);
+        return Arrays.asList(
+                sorted.count(),
+                (long) sorted.collect().size(),
+                (long) sorted.top(3, (Comparator<Tuple2<Long, Long>> & Serializable)
+                                (left, right) -> Long.compare(left._2(), right._2()))
+                        .size(),
+                sorted.reduce((left, right) -> right)._2(),
+                sorted.fold(new Tuple2<>(0L, 0L), (left, right) -> new Tuple2<>(0L, left._2() + right._2()))
+                        ._2(),
+                sorted.aggregate(0L, (sum, pair) -> sum + pair._2(), Long::sum),
+                sorted.treeAggregate(0L, (sum, pair) -> sum + pair._2(), Long::sum));
     }
 
     /** Each task runs several operators that spill, including hash aggregates and joins that abandon their readers. */

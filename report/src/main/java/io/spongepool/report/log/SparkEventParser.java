@@ -146,14 +146,14 @@ final class SparkEventParser extends EventParser {
         }
     }
 
-    /** A job that is cut off after another one has failed, such as the other side of a join, does not hide that failure. */
+    /** A job that was running when another one failed, such as the other side of a join, does not hide that failure. */
     private void handleJobEnd(JobEvent event) {
-        boolean isCutOff = !runningJobIds.remove(event.id) && lastJobStatus == Job.Status.FAILED;
+        boolean overlapsFailure = !runningJobIds.remove(event.id) && lastJobStatus == Job.Status.FAILED;
         Job.Status status = classifyResult(event.result);
         if (status == Job.Status.FAILED) {
             runningJobIds.clear();
         }
-        if (status != null && !(status == Job.Status.KILLED && isCutOff)) {
+        if (status != null && !overlapsFailure) {
             lastJobStatus = status;
         }
     }
