@@ -6,4 +6,4 @@
   are one. The former seed still listed the other moved node for 6 s.
 - **Fix.** Both seeds must list the same process.
 - **Tests.** `MembershipTest.drainedNodeIgnoresFormerSeedThatListsPreviousProcessOfMember`, and the case.
-- **Cost.** A drained node does not use a former seed that is dead.
+- **Cost.** A dead former seed gives [no such proof](drained-node-forgets-members-of-dead-seed.md).

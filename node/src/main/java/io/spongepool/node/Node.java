@@ -259,6 +259,8 @@ final class Node {
 
     /** Writes the pid file, which therefore also signals that the node is ready. */
     void announceReady() throws IOException {
+        config.getLookups().setAdvertisedAddress(identity.getNodeInfo().address());
+        identity.restoreFile();
         pidFile.writeProcessId();
         fileKeeper.start();
         NodeInfo self = identity.getNodeInfo();

@@ -22,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +63,9 @@ final class NodeIdentity {
         String host = pinnedHost;
         NodeInfo pinned = host == null ? config.getNodeInfo() : config.createNodeInfo(host);
         HostLookups lookups = config.getLookups();
+        if (host != null) {
+            lookups.findSiblingMachineId(host).ifPresent(id -> lookups.setSiblingMachineId(host, id));
+        }
         self = new NodeInfo(
                 pinned.address(),
                 config.find(Settings.MACHINE_ID)
@@ -93,6 +95,7 @@ final class NodeIdentity {
      * isSafe}. Call it on {@code core}.
      */
     void updateWhenSafe(BooleanSupplier isSafe, Consumer<NodeInfo> identityChanger, Scheduler core) {
+        adoptSiblingMachineId();
         NodeInfo target = createTargetIdentity();
         if (!target.equals(self) && isSafe.getAsBoolean()) {
             LOG.info("This node is now on machine {} in rack {}", target.machineId(), target.rack());
@@ -113,18 +116,23 @@ final class NodeIdentity {
         NodeInfo pinned = config.createNodeInfo(host);
         return isIpAddress(host) || config.find(Settings.MACHINE_ID).isPresent()
                 ? pinned
-                : new NodeInfo(pinned.address(), findSiblingMachineId().orElse(host), pinned.rack());
+                : new NodeInfo(
+                        pinned.address(),
+                        config.getLookups().findSiblingMachineId(host).orElse(host),
+                        pinned.rack());
     }
 
     /**
      * The nodes of a renamed machine keep their id, since not all of them could follow. A node that first starts after the
      * rename cannot know that id, so the others take its own.
      */
-    private Optional<String> findSiblingMachineId() {
-        Optional<String> hostName = HostProbe.findHostName();
-        return Stream.concat(hostName.stream(), Stream.of(self.machineId()))
-                .filter(id -> hasSibling(id) || (id.equals(self.machineId()) && hostName.equals(Optional.of(id))))
-                .findFirst();
+    private void adoptSiblingMachineId() {
+        String host = pinnedHost;
+        if (host != null) {
+            HostProbe.findHostName()
+                    .filter(this::hasSibling)
+                    .ifPresent(hostName -> config.getLookups().setSiblingMachineId(host, hostName));
+        }
     }
 
     /** A member with this node's port is on another machine, even if that has the same name. */

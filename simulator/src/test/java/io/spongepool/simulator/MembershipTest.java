@@ -116,6 +116,17 @@ class MembershipTest {
         assertThat(cluster.owner.getStatus().get(Metric.KNOWN_MEMBERS)).isEqualTo(6);
     }
 
+    @Test
+    void drainedNodeUsesStoredMembersIfItsNewSeedIsOneOfThem() {
+        List<NodeInfo> stored = new ArrayList<>(List.of(startNodeWithNewSeed().info));
+        cluster.nodes.forEach(node -> stored.add(node.info));
+        cluster.killNode(cluster.nodes.get(0));
+        SimulatedNode node = startNodeWithNewSeed("drained", "new", stored, true);
+        cluster.queue.runFor(60 * SECOND);
+
+        assertWriteSucceeds(node);
+    }
+
     private void assertWriteSucceeds(SimulatedNode node) {
         SimulatedClient client = new SimulatedClient(node, 2, cluster.failures::add);
         appendChunks(client, 0);

@@ -87,6 +87,7 @@ public final class FormerSeeds {
         sameCluster |= otherAddresses.stream()
                 .anyMatch(address -> isSameProcess(formerMembers.get(address), currentMembers.get(address)));
         if (!answered) {
+            sameCluster |= context.settings.getSeeds().stream().anyMatch(otherAddresses::contains);
             // A retired seed never reports to the configured ones.
             addresses.forEach(otherAddresses::remove);
         }

@@ -164,8 +164,7 @@ final class SpillFrontend implements SpillService {
         } else if (length == 0) {
             callback.onSuccess(List.of());
         } else {
-            session.markRead();
-            reader.readRange(file, offset, length, mode, recordReadFailure(session, callback));
+            reader.readRange(file, offset, length, mode, recordReadResult(session, callback));
         }
     }
 
@@ -179,8 +178,12 @@ final class SpillFrontend implements SpillService {
         }
     }
 
-    private <T> Callback<T> recordReadFailure(Session session, Callback<T> callback) {
-        return Callback.of(callback::onSuccess, failure -> {
+    private <T> Callback<T> recordReadResult(Session session, Callback<T> callback) {
+        Consumer<T> onSuccess = result -> {
+            session.markRead();
+            callback.onSuccess(result);
+        };
+        return Callback.of(onSuccess, failure -> {
             if (failure.kind() == Failure.Kind.UNAVAILABLE) {
                 recordReadFailure(session, failure.message());
             }

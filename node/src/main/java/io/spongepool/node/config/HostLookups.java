@@ -45,6 +45,7 @@ public final class HostLookups {
     private static final String FILE_NAME = "lookups";
     private static final String RACK_KEY = "rack";
     private static final String MACHINE_KEY = "machine";
+    private static final String SIBLING_KEY_PREFIX = "sibling ";
     private static final String ADVERTISED_KEY = "advertised";
 
     /** The stored result of a query that has never succeeded. */
@@ -116,11 +117,26 @@ public final class HostLookups {
         return Optional.ofNullable(fileCurrent ? previousResults.get(ADVERTISED_KEY) : null);
     }
 
+    /** Call it once the start has succeeded, since the trackers know no address of a failed one. */
+    public void setAdvertisedAddress(String address) {
+        results.put(ADVERTISED_KEY, address);
+    }
+
+    /** Returns the machine id that the node with the advertised {@code host} has taken from a sibling. */
+    public Optional<String> findSiblingMachineId(String host) {
+        String key = SIBLING_KEY_PREFIX + host;
+        return Optional.ofNullable(results.getOrDefault(key, previousResults.get(key)));
+    }
+
+    public void setSiblingMachineId(String host, String machineId) {
+        results.put(SIBLING_KEY_PREFIX + host, machineId);
+    }
+
     /** Writes the results and the advertised identity, if the tmpfs has room. Call it while holding the lock. */
     public synchronized void storeResults(NodeInfo self) {
         results.put(RACK_KEY, self.rack());
         results.put(MACHINE_KEY, self.machineId());
-        results.put(ADVERTISED_KEY, self.address());
+        findPreviousAddress().ifPresent(address -> results.putIfAbsent(ADVERTISED_KEY, address));
         if (file.writeEntries(results) && !fileTouched) {
             touchFile();
         }

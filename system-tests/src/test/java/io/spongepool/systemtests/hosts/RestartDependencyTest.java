@@ -80,6 +80,11 @@ class RestartDependencyTest {
                     .until(() -> readMachineId(cluster.getNode(1)).equals("worker2"));
             assertThat(readMachineId(cluster.getNode(0))).isEqualTo("worker0");
             assertThat(readMachineId(cluster.getNode(OWNER_INDEX))).isEqualTo("worker3");
+
+            cluster.getNode(1).kill();
+            Files.writeString(getHostNameFile(1), "renamed1");
+            cluster.getNode(1).start();
+            assertThat(readMachineId(cluster.getNode(1))).isEqualTo("worker2");
             verifyFile(file, 1, FILE_BYTES);
         }
     }

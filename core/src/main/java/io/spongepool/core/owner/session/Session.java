@@ -172,7 +172,7 @@ public final class Session {
         revocableBytes = newRevocableBytes;
     }
 
-    /** Returns whether the task has requested a read from this process. */
+    /** Returns whether this process has completed a read for the task. */
     public boolean hasRead() {
         return read;
     }
