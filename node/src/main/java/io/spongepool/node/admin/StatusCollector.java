@@ -2,15 +2,13 @@ package io.spongepool.node.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.core.admin.AdminService;
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.api.Callback;
+import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,13 +20,7 @@ public final class StatusCollector implements StatusSource {
     private final AdminService admin;
     private final Executor core;
     private final Function<NodeStatus, NodeSnapshot> snapshotFactory;
-    private final Executor formatter = new ThreadPoolExecutor(
-            0,
-            1,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("spongepool-status", true));
+    private final Executor formatter = ThreadPools.createPool("spongepool-status", 1);
 
     public StatusCollector(AdminService admin, Executor core, Function<NodeStatus, NodeSnapshot> snapshotFactory) {
         this.admin = admin;
