@@ -18,6 +18,8 @@ Medians of three runs on a quiet machine with 32 cores, with ranges in parenthes
 | GiB written by lenders | 2.3 | 2.9 |
 | Most GiB lent | 1.9 | 1.6 |
 
+`bench hadoop --variant idle-disk --set stores=spongepool` took 20.1 s (20.0 to 20.7) with 1ab9638, and 20.5 s (20.0 to 22.2) with 9615993.
+
 The earlier fixes, up to a41399f, on the same type of machine:
 
 | | 1ab9638 | a41399f |

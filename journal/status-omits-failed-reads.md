@@ -8,6 +8,8 @@
   empty log lists an attachment to a session that it never had. (2) The file `events` also has the losses that would be recorded
   if the tasks ended now. (3) A tracker lists a silent member's losses among its own problems, with a prefix by which status
   attributes them.
+- **Wrong guess.** The first version queued its report without waiting for the session's registration. It could then precede the
+  opening of the session, and the test failed once.
 - **Limit.** A task that exits at once may not have sent its report. A client of 0.2.0 sends none.
 - **Tests.** `LossReportTest`.
 - **Cost.** No format has a new version. After a return to 0.2.0, data that was unreadable at the stop is listed as lost for an

@@ -100,7 +100,11 @@ final class LocalReader {
             file.readPages(position, target, offset, length, crc);
         } catch (IOException e) {
             spillFile.checkUsable();
-            spillFile.session.startNode().reportReadFailure();
+            NodeSession node = spillFile.session.startNode();
+            // Another thread may not have queued the session's opening yet.
+            if (node.awaitRegistration(true)) {
+                node.reportReadFailure();
+            }
             throw new DataUnavailableException("Cannot read " + spillFile + " from the task's own segment file: "
                     + (e.getMessage() == null ? e : e.getMessage()));
         }
