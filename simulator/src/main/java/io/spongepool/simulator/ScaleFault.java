@@ -4,6 +4,7 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.simulator.model.EventQueue;
+import io.spongepool.simulator.model.ProcessStaller;
 import io.spongepool.simulator.model.SimulatedNode;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,6 +20,8 @@ final class ScaleFault {
     private static final long POLL_NANOS = 100 * Durations.MILLISECOND;
     private static final long OUTAGE_NANOS = 5 * Durations.SECOND;
     private static final int SLOWDOWN_FACTOR = 40;
+    private static final int CPU_SLOWDOWN_FACTOR = 5;
+    private static final long MEAN_STALL_NANOS = 50 * Durations.MILLISECOND;
 
     /** The fullest lender is the target, unless stated otherwise. */
     enum Action {
@@ -28,6 +31,10 @@ final class ScaleFault {
         RECLAIM,
         SLOW_LINK,
         SLOW_DISK,
+        /** The process runs for a fifth of the time, and its transfers and computations take five times as long. */
+        SLOW_CPU,
+        /** Each worker is paused for 7 to 50% of the time, for {@link #MEAN_STALL_NANOS} on average. */
+        STALLS,
         /** {@link #LOST_RACK} loses power. */
         RACK_LOSS,
         /** A tenth of all workers are drained, and restarted once they are empty. */
@@ -72,11 +79,14 @@ final class ScaleFault {
                 target.lendLimitBytes = 0;
                 target.execute(core -> core.getAdminService().setLendLimit(0));
             }
-            case SLOW_LINK -> {
-                target.linkThrottled = true;
-                target.egress.bytesPerSecond /= SLOWDOWN_FACTOR;
-                target.ingress.bytesPerSecond /= SLOWDOWN_FACTOR;
+            case SLOW_LINK -> throttleLink(target, SLOWDOWN_FACTOR);
+            case SLOW_CPU -> {
+                throttleLink(target, CPU_SLOWDOWN_FACTOR);
+                target.process.extraWorkNanos = CPU_SLOWDOWN_FACTOR * Durations.MILLISECOND;
+                new ProcessStaller(target, 1 - 1.0 / CPU_SLOWDOWN_FACTOR, MEAN_STALL_NANOS);
             }
+            case STALLS ->
+                nodes.forEach(node -> new ProcessStaller(node, queue.drawLogUniform(70, 500) / 1e3, MEAN_STALL_NANOS));
             case SLOW_DISK -> target.disk.device.slowdownFactor = SLOWDOWN_FACTOR;
             case RACK_LOSS ->
                 lenders.stream()
@@ -93,6 +103,12 @@ final class ScaleFault {
             case RESTART -> restartNode(target);
         }
         pollDegradedStripes();
+    }
+
+    private static void throttleLink(SimulatedNode node, int factor) {
+        node.linkThrottled = true;
+        node.egress.bytesPerSecond /= factor;
+        node.ingress.bytesPerSecond /= factor;
     }
 
     private void pollDegradedStripes() {

@@ -67,6 +67,12 @@ record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Merge
         figures.put(
                 "share read from the own disk",
                 computeSum(node -> node.getStatus().activity().readBytes().localDisk()) / totalBytes);
+        figures.put(
+                "percent rebuilt",
+                100 * computeSum(node -> node.getStatus().get(Metric.REBUILT_BYTES_TOTAL)) / totalBytes);
+        figures.put(
+                "percent fetched",
+                100 * computeSum(node -> node.getStatus().get(Metric.FETCHED_BYTES_TOTAL)) / totalBytes);
         figures.put("busiest lender over the mean", admittedBytes.getMax() / admittedBytes.getAverage());
         figures.put("rejected puts", computeSum(node -> node.getStatus().get(Metric.REJECTED_PLACEMENTS_TOTAL)));
         figures.put("share of puts to other racks", computeSum(node -> node.traffic.crossRackPutCount) / putCount);

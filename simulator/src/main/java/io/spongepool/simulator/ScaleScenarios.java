@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 public final class ScaleScenarios {
     static final List<String> NAMES = List.of(
             "peak",
+            "small-peak",
             "peak-4tb",
             "peak-12tb",
             "evicted-peak",
@@ -48,6 +49,7 @@ public final class ScaleScenarios {
     static ScaleScenario create(String name, int workerCount) {
         return switch (name) {
             case "peak" -> createPeak(workerCount, 400 * MEGABYTE);
+            case "small-peak" -> createSmallPeak(workerCount);
             case "peak-4tb" -> createPeak(workerCount, 200 * MEGABYTE);
             case "peak-12tb" -> createPeak(workerCount, 600 * MEGABYTE);
             case "evicted-peak" ->
@@ -130,7 +132,18 @@ public final class ScaleScenarios {
         int taskCount = getOwnerCount(workerCount);
         return createScaled(
                 createWorkers(workerCount, meanIdleBytes, HEADROOM_BYTES / 100, DISK_RATE / 10, SEEK_NANOS),
+                taskCount,
                 index -> interpolateBytes(300 * MEGABYTE, 800 * MEGABYTE, index, taskCount));
+    }
+
+    /** Five of twelve workers run equal tasks, and the others have equal memory. */
+    private static ScaleScenario createSmallPeak(int workerCount) {
+        int taskCount = Math.max(1, workerCount * 5 / 12);
+        List<Worker> workers = createList(
+                workerCount,
+                index -> createWorker(
+                        index < taskCount ? 0 : 140L << 20, HEADROOM_BYTES / 100, DISK_RATE / 10, SEEK_NANOS));
+        return createScaled(workers, taskCount, index -> 400L << 20);
     }
 
     /** The tasks of the peak arrive over 20 s in random order, and two thirds of them compute. */
@@ -207,6 +220,7 @@ public final class ScaleScenarios {
     private static ScaleScenario createHerd(int workerCount, long diskRate, long seekNanos) {
         return createScaled(
                 createWorkers(workerCount, 500 * MEGABYTE, HEADROOM_BYTES / 100, diskRate, seekNanos),
+                getOwnerCount(workerCount),
                 index -> 800 * MEGABYTE / (index + 1));
     }
 
@@ -225,7 +239,7 @@ public final class ScaleScenarios {
     }
 
     /** Rates and times are divided by 10, sizes by 100 and chunks by 8, as in the benchmarks. */
-    private static ScaleScenario createScaled(List<Worker> workers, IntFunction<Long> taskBytes) {
+    private static ScaleScenario createScaled(List<Worker> workers, int taskCount, IntFunction<Long> taskBytes) {
         return new ScaleScenario(
                         workers,
                         1,
@@ -234,9 +248,7 @@ public final class ScaleScenarios {
                         DEFAULT_BUFFER_CHUNKS,
                         LINK_RATE / 10,
                         BACKING_TIME.dividedBy(10),
-                        createList(
-                                getOwnerCount(workers.size()),
-                                index -> new Task(index, taskBytes.apply(index), 40L << 20, 0, 0, false)))
+                        createList(taskCount, index -> new Task(index, taskBytes.apply(index), 40L << 20, 0, 0, false)))
                 .withWorkers(ScaleScenarios::subtractBuffers);
     }
 

@@ -82,7 +82,7 @@ public final class SimulatorMain {
     }
 
     private static int runScenario(ScaleScenario scenario) {
-        ScaleSimulation.run(scenario, 1)
+        ScaleSimulation.run(scenario, Long.getLong("spongepool.seed", 1))
                 .forEach((name, value) -> System.out.printf(Locale.ROOT, "%s: %.2f%n", name, value));
         return 0;
     }
