@@ -64,22 +64,46 @@ half second, so this was a regression, and so was a mirror without room. These o
 | A synchronous write to a disk by another thread, with a timeout | Two thread hand-offs for each record on the core executor. After a timeout the file cannot be invalidated, because its disk hangs, so a restore must allow for a lag anyway |
 | Periodic snapshots to a disk | A kill during one leaves a log and staging that do not fit each other, since slots are reused. That needs two copies and a cut that writers respect |
 
+### The first disk mirror
+
+It existed only while no second tmpfs had a complete mirror (b2804940 has it). `MappedFile` put a copy of each change in one queue of 32 MiB, and one thread
+repeated the changes on a disk, so it always had a state that the node had had. It lagged by milliseconds: in 14 kills of a writing owner, no task lost a byte.
+But a GiB took 1.80, 1.92 and 2.04 core-seconds with it and 1.66, 1.67 and 1.77 without, and all of staging was dirty page cache. So workers with two tmpfs
+file systems went without it, and lost their sessions if both were emptied, which 0.2.1 survives. Benchmarks turned it off.
+
 ### The disk mirror
 
-It exists only while no second tmpfs has a complete mirror. `MappedFile` puts a copy of each change in one queue of 32 MiB, and one thread
-repeats the changes on a disk. The first content goes through the same queue, a MiB at a time under the file's lock. The rule is weaker than the tmpfs mirror's:
-**a disk mirror is a state that the node has had.** The thread stops at its first failure, and nothing ever has to be invalidated.
+0.2.1 lost the last half second, so it never saved a task that was writing. Yet the copies of such tasks' chunks were [all of its cost](cost-of-correctness-fixes.md).
+Every node now has one disk mirror that leaves those out. Every 100 ms in which the log has changed, `DiskMirrorWriter` queues:
 
-- A disk that hangs costs writers at most 500 ms, once. The next disk then gets a new mirror, and the outdated one stays until that is complete.
-- The log and staging are restored only together. So it needs none of the per-chunk files, budgets and barriers of the copiers of 0.2.1, and shares only the skipped epochs with them.
-- A task whose acknowledged write was still in the queue fails, as it did for the last half second in 0.2.1.
+1. the staged chunks of each session that has staged nothing for 300 ms, or that has at most 512 KiB without a copy;
+2. the new records of the log;
+3. the deletion of the copies that the log no longer names.
 
-A GiB through one node took 1.80, 1.92 and 2.04 core-seconds with it, and 1.66, 1.67 and 1.77 without, in alternating runs on a loaded machine. Its write-back on a hard disk
-was not measured. In 14 kills of a writing owner that was also a holder, each followed by the removal of the only tmpfs's files, no task lost a byte.
+A copy is named by its session, file, chunk and slot, as in 0.2.1, so it is valid for any version of the log, and one restorer serves both. A pass
+runs on the core executor, where no slot can change, and is skipped while the previous one is still queued. So no writer ever waits for the disk, and a write has no extra copy.
+A graceful stop copies everything. A worker with one tmpfs now loses the last moments' writes as it did in 0.2.1, where the first disk mirror lost milliseconds.
+
+`bench peak --set nodes.owners.count=5 --set nodes.lenders.count=3 --set stores=spongepool`, in alternating runs on three cores of a loaded machine.
+Seeks and bytes are more reliable there than seconds. A first run with the mirror shared its cores with tests, and took 44.2 s with 2,466 and 1,768 seeks.
+
+| Disk mirror | Seconds | Owners' seeks | Lenders' seeks | Owners' GiB written |
+|---|---|---|---|---|
+| Off | 33.7, 31.6 | 1,363, 1,526 | 847, 690 | 1.73, 1.74 |
+| On | 33.3 | 1,740 | 1,130 | 1.77 |
+
+The copies of 0.2.1 nearly tripled the owners' seeks. Here lenders, which stage nothing, gain as many as owners, so the cause is the log's write-back: about 2.5 seeks a second on each disk.
+In `removal-of-both-tmpfs-loses-data`, a task with 36 MiB in staging that has been idle for 1 s survives. With 0.2.1 it did not, because that release copied 32 MiB/s.
+
+| Option | Why not |
+|---|---|
+| The first disk mirror everywhere, as dirty pages that are overwritten before they expire | Above the kernel's background threshold, which is the whole peak, they are written continuously |
+| A copy only when the node stops | A kill has no stop |
+| A copy only while the disk is idle | 0.2.1 saves a task that merges or computes beside another one that spills |
 
 ## Tests
 
-`DiskMirrorTest` empties the only tmpfs, and restores an outdated disk mirror. The case `removal-without-second-tmpfs-loses-data` also fills the second tmpfs and freezes the mirror's disk.
+`DiskMirrorTest` removes both directories, and restores an outdated disk mirror. `removal-of-both-tmpfs-loses-data` does so beside a writing task. The case `removal-without-second-tmpfs-loses-data` also fills the second tmpfs and freezes the mirror's disk.
 
 `MirrorTest` kills real nodes. `MirrorRestorerTest` and `MappedMemoryStoreTest` fill the mirror's tmpfs. The cases
 `removal-of-either-tmpfs-loses-data` and `upgrade-loses-disk-copies` empty each tmpfs under a writing and a paused task, and start on the

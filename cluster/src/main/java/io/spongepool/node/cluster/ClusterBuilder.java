@@ -33,7 +33,6 @@ public final class ClusterBuilder {
     private final Map<String, String> commonSettings = new HashMap<>();
     private final Map<Integer, Map<String, String>> nodeSettings = new HashMap<>();
     private final Map<Integer, List<String>> commandPrefixes = new HashMap<>();
-    private boolean diskMirrorsEnabled;
     private int nodeCount = 3;
     private int nodesPerMachine = 1;
     private String javaOptions = "";
@@ -42,15 +41,6 @@ public final class ClusterBuilder {
     ClusterBuilder(Path directory) {
         this.directory = directory;
         memoryBytes(256L << 20).diskBytes(1L << 30);
-    }
-
-    /**
-     * Leaves {@code mirror.use-disks} at its default, as nodes of release 0.2.1 require. It is otherwise off, because a local
-     * cluster has one tmpfs, and should cost what a worker with two does.
-     */
-    public ClusterBuilder enableDiskMirrors() {
-        diskMirrorsEnabled = true;
-        return this;
     }
 
     public ClusterBuilder nodeCount(int count) {
@@ -183,9 +173,6 @@ public final class ClusterBuilder {
                         .mapToObj(seedIndex -> getAddressAndOverrides(seedIndex, reservation))
                         .map(seed -> seed.get("node.host") + ":" + seed.get("node.port"))
                         .collect(Collectors.joining(",")));
-        if (!diskMirrorsEnabled) {
-            settings.put("mirror.use-disks", "false");
-        }
         if (!shortCircuitNodes.test(index)) {
             settings.put("short-circuit.size", "0");
         }

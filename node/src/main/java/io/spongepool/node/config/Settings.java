@@ -87,7 +87,7 @@ public final class Settings {
             "mirror.use-disks",
             "true",
             BOOLEAN,
-            "Also copy staging and the metadata log to a disk while no second tmpfs has a complete mirror. Without that, a node that ends while its tmpfs files are removed loses its tasks' data.");
+            "Also copy the metadata log, and the staged bytes of tasks that are not writing fast, to a disk. Without that, a node that ends while both its tmpfs directories are emptied loses its tasks' data.");
     public static final Setting<Long> MEMORY_SIZE = defineSetting(
             "memory.size",
             AUTO,

@@ -1,6 +1,5 @@
 package io.spongepool.node.metadata;
 
-import io.spongepool.node.storage.memory.DiskMirrorNames;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.memory.TmpfsStagingFileSource;
 import java.io.IOException;
@@ -9,15 +8,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Returns a memory directory to the state in a disk mirror, which may lack the latest changes. Its log and its staging fit only
- * each other, because slots are reused. Disk addresses and sequence numbers are not, so reads of chunks that were freed since fail.
+ * Restores the log from a disk mirror, which may lack the latest records. Staging is discarded, because its slots are reused. Disk
+ * addresses and sequence numbers are not, so reads of chunks that were freed since fail.
  */
 public final class DiskMirrorRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMirrorRestorer.class);
@@ -59,30 +56,15 @@ public final class DiskMirrorRestorer {
         return summary.hasState() && summary.getStarted().ownerId() == ownerId;
     }
 
-    /**
-     * Returns whether the mirror is of the process that has written {@code log}, and has one of that log's chunks in {@code
-     * stagingFiles}. A mirror that stopped long ago has none, and would only discard the later records.
-     */
-    public boolean hasAnyStagedChunk(LogSummary log, List<Path> stagingFiles) {
-        Set<StagedChunk> mirroredChunks = summary.listStagedLengths().keySet();
-        return log.getStarted().equals(summary.getStarted())
-                && log.listStagedLengths().keySet().stream()
-                        .filter(mirroredChunks::contains)
-                        .map(chunk -> chunk.getStagingFilePath(logFile.resolveSibling("")))
-                        .anyMatch(mirrored -> Files.exists(mirrored)
-                                && stagingFiles.stream().anyMatch(file -> file.endsWith(mirrored.getFileName())));
-    }
-
     /** The log comes last, so that an interrupted restore is repeated. {@code lastEpoch} is the highest known to be used. */
-    public void restoreFiles(MemoryDirectory directory, int lastEpoch) throws IOException {
+    public void restoreLog(MemoryDirectory directory, int lastEpoch) throws IOException {
         Path mirror = logFile.resolveSibling("");
         LOG.warn(
-                "The metadata log or staging in {} is missing or corrupt; restoring both from {}. The latest writes may be lost",
+                "The metadata log in {} and its mirror are missing or corrupt; restoring both from {}. The latest writes may be lost",
                 directory.getPath(),
                 mirror);
         LogQuarantine.prepareRestore(directory.getPath());
         TmpfsStagingFileSource.deleteStagingFiles(directory);
-        MirrorRestorer.restoreStagingFiles(mirror, directory);
         Path candidate = directory.getPath().resolve("metadata-0.new");
         directory.importFile(logFile, candidate, false);
         try (LogFile file = new LogFile(directory, candidate)) {

@@ -124,15 +124,6 @@ public final class LogSummary {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the files of {@code memoryDirectory} that should have staged chunks but do not exist. */
-    public List<Path> listMissingStagingFiles(Path memoryDirectory) {
-        return listStagedLengths().keySet().stream()
-                .map(chunk -> chunk.getStagingFilePath(memoryDirectory))
-                .distinct()
-                .filter(Files::notExists)
-                .toList();
-    }
-
     Map<StagedChunk, Integer> listStagedLengths() {
         return StagedChunk.listLengths(stagedChunks);
     }

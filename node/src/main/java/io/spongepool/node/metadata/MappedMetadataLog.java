@@ -47,6 +47,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private @Nullable RecordEncoder encoder;
     private volatile LogRecord.@Nullable Started started;
     private GarbageCounter garbage = new GarbageCounter();
+    private Consumer<LogRecord> listener = record -> {};
     private long compactionLength;
     private long growthRetryNanos = System.nanoTime();
     private boolean growthFailed;
@@ -107,6 +108,15 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         return requireNonNull(started, "no snapshot was written");
     }
 
+    /** {@code listener} gets the records of this process's first snapshot, and each appended one. */
+    void setListener(Consumer<LogRecord> listener) {
+        this.listener = listener;
+    }
+
+    LogFile getActiveFile() {
+        return active;
+    }
+
     /** Throws with a {@link CorruptLogException} as the cause if a record cannot be decoded or applied. */
     @Override
     public void replay(Consumer<LogRecord> consumer) {
@@ -133,6 +143,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         } catch (IOException e) {
             throw createOverflowException(e);
         }
+        listener.accept(record);
     }
 
     @Override
@@ -153,12 +164,16 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         LogFile target = standby;
         RecordEncoder newEncoder = new RecordEncoder(List.of());
         GarbageCounter newGarbage = new GarbageCounter();
+        boolean first = started == null;
         target.markStandby();
         snapshot.accept(record -> {
             ByteBuffer bytes = newEncoder.encodeRecord(record);
             newGarbage.countRecord(record, bytes.remaining());
             if (record instanceof LogRecord.Started latest) {
                 started = latest;
+            }
+            if (first) {
+                listener.accept(record);
             }
             try {
                 target.writeRecord(bytes);

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * version of the log that has the chunk.
  */
 record StagedChunk(SessionId sessionId, long fileId, int index, long address) {
-    /** The subdirectory of a disk directory that has the copies. */
+    /** The subdirectory of a disk directory in which release 0.2.1 has kept the copies. */
     static final String DIRECTORY_NAME = DiskDirectories.STAGING_COPY_DIRECTORY_NAME;
 
     static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}(-[0-9a-f]+){3}");

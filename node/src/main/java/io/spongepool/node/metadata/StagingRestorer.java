@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds missing staging files from the copies that release 0.2.1 has kept on the disks. Bytes without a copy become zeros, which the
+ * Rebuilds missing staging files from the copies of their chunks, in a {@link DiskMirror} or where release 0.2.1 has kept them. Bytes without a copy become zeros, which the
  * client's checksums reject.
  */
 public final class StagingRestorer {
@@ -52,11 +52,12 @@ public final class StagingRestorer {
             return List.of();
         }
         List<Path> unavailable = new ArrayList<>(unmountedDirectories.get());
+        DiskMirrorNames mirrorNames = new DiskMirrorNames(memoryDirectory);
         Map<String, Path> copiesByName = new HashMap<>();
         // An interrupted move to another disk leaves two copies with one name.
         BinaryOperator<Path> longerCopy = BinaryOperator.maxBy(
                 Comparator.comparingLong(copy -> copy.toFile().length()));
-        DiskQueries.queryPaths(copyDirectories, StagingRestorer::listCopies, unavailable::add)
+        DiskQueries.queryPaths(copyDirectories, parent -> listAllCopies(parent, mirrorNames), unavailable::add)
                 .forEach(copy -> copiesByName.merge(copy.getFileName().toString(), copy, longerCopy));
         if (!unavailable.isEmpty()
                 && chunksByStagingFile.values().stream()
@@ -96,18 +97,25 @@ public final class StagingRestorer {
     }
 
     public static void deleteCopies(Path diskDirectory) throws IOException {
-        for (Path copy : listCopies(diskDirectory)) {
+        Path directory = diskDirectory.resolve(StagedChunk.DIRECTORY_NAME);
+        for (Path copy : listCopies(directory)) {
             Files.deleteIfExists(copy);
         }
-        Path directory = diskDirectory.resolve(StagedChunk.DIRECTORY_NAME);
         if (FileModes.isOwnDirectory(directory)) {
             // This fails if it has another program's files.
             var unused = directory.toFile().delete();
         }
     }
 
-    private static List<Path> listCopies(Path diskDirectory) throws IOException {
-        Path directory = diskDirectory.resolve(StagedChunk.DIRECTORY_NAME);
+    private static List<Path> listAllCopies(Path parent, DiskMirrorNames mirrorNames) throws IOException {
+        List<Path> copies = new ArrayList<>(listCopies(parent.resolve(StagedChunk.DIRECTORY_NAME)));
+        for (Path mirror : mirrorNames.listMirrors(parent)) {
+            copies.addAll(listCopies(mirror));
+        }
+        return copies;
+    }
+
+    static List<Path> listCopies(Path directory) throws IOException {
         try (Stream<Path> files = FileModes.isOwnDirectory(directory) ? Files.list(directory) : Stream.empty()) {
             return files.filter(file -> StagedChunk.FILE_NAME
                             .matcher(file.getFileName().toString())

@@ -3,7 +3,7 @@ package io.spongepool.node.recovery;
 import io.spongepool.core.status.Problem;
 import io.spongepool.node.admin.DisplayText;
 import io.spongepool.node.config.Settings;
-import io.spongepool.node.storage.memory.DiskMirrorKeeper;
+import io.spongepool.node.metadata.DiskMirrorKeeper;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.memory.MemoryDirectoryAccess;
 import io.spongepool.node.storage.memory.MirrorDirectory;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class FileKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(FileKeeper.class);
 
-    /** A node that is killed within this time of the removal of both its files and their mirrors loses its sessions. */
+    /** A node that is killed within this time of the removal of both its files and their mirrors needs its disk mirror. */
     private static final long INTERVAL_MILLIS = 250;
 
     private static final int POLLS_PER_FULL_CHECK = 12;
@@ -59,14 +59,16 @@ public final class FileKeeper {
     }
 
     public void start() {
+        diskMirror.updateMirror();
         thread.start();
         // A disk can hang.
         new Thread(memoryDirectory::deleteOrphans, "spongepool-orphans").start();
     }
 
-    /** Restores the files a last time, for the next process. */
+    /** Restores the files a last time and completes the disk mirror, for the next process. The core executor must have stopped. */
     public void stop() throws InterruptedException {
         stopSignal.countDown();
+        diskMirror.flushMirror();
         thread.join(STOP_TIMEOUT_MILLIS);
     }
 

@@ -4,15 +4,16 @@ import io.spongepool.core.log.LogRecord;
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
+import io.spongepool.node.metadata.DiskMirrorNames;
 import io.spongepool.node.metadata.DiskMirrorRestorer;
 import io.spongepool.node.metadata.LogSummary;
 import io.spongepool.node.metadata.MappedMetadataLog;
 import io.spongepool.node.metadata.MirrorRestorer;
+import io.spongepool.node.metadata.StagingRestorer;
 import io.spongepool.node.os.BootId;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.DiskQueries;
-import io.spongepool.node.storage.memory.DiskMirrorNames;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.memory.MirrorDirectory;
 import io.spongepool.node.storage.memory.TmpfsStagingFileSource;
@@ -98,8 +99,8 @@ public final class LogLocator {
                         new DiskCopies(config).restoreStagingFiles(log.get()),
                         "may have the only copy of staged bytes");
             }
-            if (!mayHaveDiskCopies && tryRestoreStagingFromDisk(log.get(), ownRecords)) {
-                return LogSummary.read(memoryDirectory);
+            if (!mayHaveDiskCopies) {
+                restoreStagingFromDisk(log.get(), ownRecords.get(0));
             }
         }
         if (!currentMirror.equals(Optional.of(mirrorDirectory))) {
@@ -119,52 +120,57 @@ public final class LogLocator {
     }
 
     private void restoreLogFromDisk(List<PathRecord> ownRecords) throws IOException {
-        Optional<DiskMirrorRestorer> mirror = findDiskMirror(ownRecords, "may have the only copy of the metadata log");
-        if (mirror.isPresent() && mirror.get().hasStateOf(ownRecords.get(0).ownerId())) {
-            restoreDiskMirror(mirror.get(), ownRecords);
+        PathRecord latestRecord = ownRecords.get(0);
+        List<Path> unavailable = DiskCopies.listUnmountedDirectories(latestRecord.listDiskDirectories());
+        Optional<DiskMirrorRestorer> mirror = DiskMirrorRestorer.findNewest(DiskQueries.queryPaths(
+                listDiskMirrorParents(latestRecord),
+                new DiskMirrorNames(memoryDirectory)::listMirrors,
+                unavailable::add));
+        if (mirror.isEmpty()) {
+            refuseIfAnyMissing(
+                    filterUsedDisks(unavailable, latestRecord), "may have the only copy of the metadata log");
+        } else if (mirror.get().hasStateOf(latestRecord.ownerId())) {
+            // The files on tmpfs are newer, and a later start must not combine them with the restored log.
+            MirrorDirectory.deleteFiles(mirrorDirectory, Set.of());
+            MirrorDirectory.deleteFiles(latestRecord.findMirrorDirectory().orElse(mirrorDirectory), Set.of());
+            mirror.get()
+                    .restoreLog(
+                            openMemoryDirectory(),
+                            ownRecords.stream()
+                                    .mapToInt(PathRecord::epoch)
+                                    .max()
+                                    .orElse(0));
         }
     }
 
-    /** The staging of a disk mirror fits only its own log, which therefore replaces {@code log}. */
-    private boolean tryRestoreStagingFromDisk(LogSummary log, List<PathRecord> ownRecords) throws IOException {
-        List<Path> missingFiles = log.listMissingStagingFiles(memoryDirectory);
-        Optional<DiskMirrorRestorer> mirror = missingFiles.isEmpty()
-                ? Optional.empty()
-                : findDiskMirror(ownRecords, "may have the only copy of staged bytes")
-                        .filter(found -> found.hasAnyStagedChunk(log, missingFiles));
-        if (mirror.isPresent()) {
-            restoreDiskMirror(mirror.get(), ownRecords);
-        }
-        return mirror.isPresent();
+    private void restoreStagingFromDisk(LogSummary log, PathRecord latestRecord) throws IOException {
+        List<Path> parents = listDiskMirrorParents(latestRecord);
+        refuseIfAnyMissing(
+                StagingRestorer.restoreStagingFiles(
+                        log,
+                        memoryDirectory,
+                        diskDirectories,
+                        parents,
+                        () -> DiskCopies.listUnmountedDirectories(filterUsedDisks(parents, latestRecord))),
+                "may have the only copy of staged bytes");
     }
 
-    /** Without a mirror, refuses the start while a disk is not available, which is said to have {@code content}. */
-    private Optional<DiskMirrorRestorer> findDiskMirror(List<PathRecord> ownRecords, String content)
-            throws IOException {
-        List<Path> previousDirectories = ownRecords.get(0).listDiskDirectories();
-        List<Path> unavailable = DiskCopies.listUnmountedDirectories(previousDirectories);
-        List<Path> parents = Stream.of(
-                        diskDirectories, previousDirectories, List.of(OverflowDirectories.getSocketDirectory(config)))
+    private List<Path> listDiskMirrorParents(PathRecord latestRecord) {
+        return Stream.of(
+                        diskDirectories,
+                        latestRecord.listDiskDirectories(),
+                        List.of(OverflowDirectories.getSocketDirectory(config)))
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
-        Optional<DiskMirrorRestorer> mirror = DiskMirrorRestorer.findNewest(
-                DiskQueries.queryPaths(parents, new DiskMirrorNames(memoryDirectory)::listMirrors, unavailable::add));
-        if (mirror.isEmpty()) {
-            unavailable.retainAll(previousDirectories);
-            unavailable.retainAll(diskDirectories);
-            refuseIfAnyMissing(unavailable, content);
-        }
-        return mirror;
     }
 
-    private void restoreDiskMirror(DiskMirrorRestorer mirror, List<PathRecord> ownRecords) throws IOException {
-        // The files on tmpfs are newer, and a later start must not combine them with the restored ones.
-        MirrorDirectory.deleteFiles(mirrorDirectory, Set.of());
-        MirrorDirectory.deleteFiles(ownRecords.get(0).findMirrorDirectory().orElse(mirrorDirectory), Set.of());
-        mirror.restoreFiles(
-                openMemoryDirectory(),
-                ownRecords.stream().mapToInt(PathRecord::epoch).max().orElse(0));
+    /** Returns those of {@code directories} that both this process and the previous one are configured with. */
+    private List<Path> filterUsedDisks(List<Path> directories, PathRecord latestRecord) {
+        return directories.stream()
+                .filter(diskDirectories::contains)
+                .filter(latestRecord.listDiskDirectories()::contains)
+                .toList();
     }
 
     /** Deletes the mirrors that earlier processes have kept in other directories. Call it once this one has its own. */

@@ -5,6 +5,8 @@ import io.spongepool.node.config.MirrorLocation;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.logging.OperatorLog;
+import io.spongepool.node.metadata.DiskMirrorKeeper;
+import io.spongepool.node.metadata.DiskMirrorWriter;
 import io.spongepool.node.metadata.LogQuarantine;
 import io.spongepool.node.metadata.MappedMetadataLog;
 import io.spongepool.node.recovery.MountRecord;
@@ -13,7 +15,6 @@ import io.spongepool.node.runtime.CoreExecutor;
 import io.spongepool.node.storage.SpareThreads;
 import io.spongepool.node.storage.disk.DiskDirectories;
 import io.spongepool.node.storage.disk.WriteBackMarkers;
-import io.spongepool.node.storage.memory.DiskMirrorKeeper;
 import io.spongepool.node.storage.memory.LazyFreeStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
@@ -75,8 +76,10 @@ public record NodeStores(
                 new DiskMirrorKeeper.Locations(
                         workingDirectories,
                         OverflowDirectories.getSocketDirectory(config),
-                        config.get(Settings.DISK_RESERVE) + 2 * config.getStagingBytes()),
-                config.get(Settings.MIRROR_USE_DISKS),
+                        config.get(Settings.DISK_RESERVE),
+                        config.getStagingBytes()),
+                config.get(Settings.MIRROR_USE_DISKS) ? new DiskMirrorWriter(metadataLog, staging, core) : null,
+                core,
                 mirror.sharesTmpfs(),
                 runtime.allocator());
         return new NodeStores(

@@ -3,8 +3,8 @@ package io.spongepool.node.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.spongepool.node.metadata.DiskMirrorKeeper;
 import io.spongepool.node.os.TmpfsDirectoryFactory;
-import io.spongepool.node.storage.memory.DiskMirrorKeeper;
 import io.spongepool.node.storage.memory.MappedFile;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import java.nio.file.Files;
@@ -29,8 +29,9 @@ class FileKeeperTest {
             Files.delete(log);
             DiskMirrorKeeper diskMirror = new DiskMirrorKeeper(
                     directory,
-                    new DiskMirrorKeeper.Locations(List::of, memory, 0),
-                    false,
+                    new DiskMirrorKeeper.Locations(List::of, memory, 0, 0),
+                    null,
+                    Runnable::run,
                     false,
                     ByteBufAllocator.DEFAULT);
             FileKeeper keeper = new FileKeeper(directory, diskMirror, observer, List.of(observer));

@@ -43,7 +43,6 @@ class UpgradeCheck extends FaultTestBase {
     private void startPreviousRelease(String ownerDiskSize) throws Exception {
         ClusterBuilder builder = createBuilder()
                 .enableShortCircuit()
-                .enableDiskMirrors()
                 .separateFileSystems()
                 .setting(OWNER, "memory.size", "160m")
                 .setting(OWNER, "disk.size", ownerDiskSize)

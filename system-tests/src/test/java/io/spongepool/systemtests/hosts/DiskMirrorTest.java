@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,8 +28,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A worker has one tmpfs, which is emptied when its node is killed. */
+/** The log, staging and their mirror on tmpfs are all removed when the node ends. */
 @Execution(ExecutionMode.CONCURRENT)
 class DiskMirrorTest {
     private static final int HEADER_BYTES = 24;
@@ -41,8 +44,7 @@ class DiskMirrorTest {
 
     @BeforeEach
     void startNode() throws IOException {
-        cluster =
-                LocalCluster.builder(directory).nodeCount(1).enableDiskMirrors().start();
+        cluster = LocalCluster.builder(directory).nodeCount(1).start();
         node = cluster.getNode(0);
     }
 
@@ -71,6 +73,64 @@ class DiskMirrorTest {
         await().atMost(Tasks.TIMEOUT)
                 .ignoreExceptions()
                 .until(() -> listMirrors().size() == 1 && Commands.measureAllocatedBytes(listMirrors()) < MIB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsStagedBytesOfFastWriterOnceItIsIdleOrNodeStops(boolean stops) throws IOException {
+        int length = 900_000;
+        try (SpillSession session = Tasks.openSession(node)) {
+            List<SpillFile> files = new ArrayList<>();
+            List<SpillOutputStream> outputs = new ArrayList<>();
+            for (int index = 0; index < 12; index++) {
+                files.add(session.createFile());
+                outputs.add(files.get(index).openOutputStream());
+                writeRange(outputs.get(index), index, 0, length);
+                outputs.get(index).sync();
+            }
+            if (stops) {
+                node.stop();
+            } else {
+                await().atMost(Tasks.TIMEOUT)
+                        .ignoreExceptions()
+                        .until(() -> countMirroredStagingBytes() == node.getMetric("APPENDED_BYTES_TOTAL"));
+                killNodeOnceMirrorIsCurrent();
+            }
+            emptyTmpfs();
+
+            node.start();
+
+            for (int index = 0; index < files.size(); index++) {
+                outputs.get(index).close();
+                verifyFile(files.get(index), index, length);
+            }
+        }
+    }
+
+    /** The mirror has the start of the file. */
+    @Test
+    void failsAppendsAfterBytesThatOutdatedMirrorLacks() throws IOException {
+        try (SpillSession session = Tasks.openSession(node)) {
+            SpillOutputStream output = session.createFile().openOutputStream();
+            writeRange(output, 1, 0, 10_000);
+            output.sync();
+            killNodeOnceMirrorIsCurrent();
+            Path outdated = listMirrors().get(0);
+            Commands.runCommand("cp", "-a", outdated, directory.resolve("outdated"));
+            node.start();
+            writeRange(output, 1, 10_000, 20_000);
+            output.sync();
+            killNodeOnceMirrorIsCurrent();
+            Commands.runCommand("rm", "-r", listMirrors().get(0));
+            Files.move(directory.resolve("outdated"), outdated);
+            emptyTmpfs();
+
+            node.start();
+
+            writeRange(output, 1, 20_000, 30_000);
+            assertThatIOException().isThrownBy(output::sync).isInstanceOf(DataUnavailableException.class);
+            assertThatIOException().isThrownBy(output::close).isInstanceOf(DataUnavailableException.class);
+        }
     }
 
     @Test
@@ -172,19 +232,23 @@ class DiskMirrorTest {
         node.kill();
     }
 
-    /** A header has the checksum of its log, and staged bytes precede their records. */
+    /** A header has the checksum of its log, and a slow writer's staged bytes precede their records. */
     private boolean isMirrorCurrent() throws IOException {
         List<Path> mirrors = listMirrors();
         if (mirrors.size() != 1 || mirrors.get(0).toString().endsWith(".incomplete")) {
             return false;
         }
-        for (String name : List.of("metadata-0", "metadata-1")) {
-            if (!readHeader(mirrors.get(0).resolve(name))
-                    .equals(readHeader(node.getMemoryDirectory().resolve(name)))) {
-                return false;
-            }
+        List<ByteBuffer> mirroredHeaders = readHeaders(mirrors.get(0));
+        return mirroredHeaders.size() == 1
+                && readHeaders(node.getMemoryDirectory()).containsAll(mirroredHeaders);
+    }
+
+    private long countMirroredStagingBytes() throws IOException {
+        try (Stream<Path> files = Files.list(listMirrors().get(0))) {
+            return files.filter(file -> !file.getFileName().toString().startsWith("metadata-"))
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
         }
-        return true;
     }
 
     private List<Path> listMirrors() throws IOException {
@@ -198,7 +262,13 @@ class DiskMirrorTest {
         Commands.runCommand("rm", "-r", node.findMirrorDirectory().orElseThrow(), node.getMemoryDirectory());
     }
 
-    private static ByteBuffer readHeader(Path file) throws IOException {
-        return ByteBuffer.wrap(Files.readAllBytes(file), 0, HEADER_BYTES);
+    private static List<ByteBuffer> readHeaders(Path parent) throws IOException {
+        List<ByteBuffer> headers = new ArrayList<>();
+        for (String name : List.of("metadata-0", "metadata-1")) {
+            if (Files.exists(parent.resolve(name))) {
+                headers.add(ByteBuffer.wrap(Files.readAllBytes(parent.resolve(name)), 0, HEADER_BYTES));
+            }
+        }
+        return headers;
     }
 }

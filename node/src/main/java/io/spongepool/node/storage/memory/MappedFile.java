@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A mapped file of a {@link MemoryDirectory}. Its content can move to another file while the mapping keeps its address,
- * so readers need no lock. Writers use {@link #writeRange} or {@link #storeLong}, which also update its mirrors. Thread-safe,
+ * so readers need no lock. Writers use {@link #writeRange} or {@link #storeLong}, which also update its mirror. Thread-safe,
  * but a file that is not sparse has one writer.
  */
 public final class MappedFile implements AutoCloseable {
@@ -32,7 +32,6 @@ public final class MappedFile implements AutoCloseable {
             MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final Path ZERO_DEVICE = Path.of("/dev/zero");
     private static final int MIRROR_GROWTH_BYTES = 128 << 10;
-    private static final int DISK_MIRROR_PIECE_BYTES = 1 << 20;
 
     private final MemoryDirectory directory;
     private final Path path;
@@ -82,7 +81,6 @@ public final class MappedFile implements AutoCloseable {
             if (current != null) {
                 current.mapping.slice(offset, length).put(mapping.slice(offset, length));
             }
-            queueRange(offset, length);
         } finally {
             moveLock.readLock().unlock();
         }
@@ -98,7 +96,6 @@ public final class MappedFile implements AutoCloseable {
                 LONG_VIEW.setRelease(current.mapping.slice(offset, Long.BYTES), 0, value);
             }
             VarHandle.storeStoreFence();
-            queueRange(offset, Long.BYTES);
         } finally {
             moveLock.readLock().unlock();
         }
@@ -111,7 +108,6 @@ public final class MappedFile implements AutoCloseable {
     public void startMirror(int contentBytes) {
         mirroredBytes = roundMirrorLength(contentBytes);
         mirrorDirectory = directory.getMirrorDirectory();
-        queueLength();
         restoreMirror();
     }
 
@@ -121,7 +117,6 @@ public final class MappedFile implements AutoCloseable {
         try {
             int previousBytes = mirroredBytes;
             mirroredBytes = roundMirrorLength(contentBytes);
-            queueLength();
             MirrorFile current = mirror;
             if (current != null && mirroredBytes > previousBytes) {
                 checkMirrorSpace(mirroredBytes - previousBytes);
@@ -162,10 +157,6 @@ public final class MappedFile implements AutoCloseable {
             MirrorFile current = mirror;
             if (current != null) {
                 current.mapping.adviseRange(offset, length, MemoryMapping.Advice.REMOVE);
-            }
-            DiskMirror diskMirror = findDiskMirror();
-            if (diskMirror != null) {
-                diskMirror.releaseRange(path.getFileName(), offset, length);
             }
         } finally {
             moveLock.readLock().unlock();
@@ -260,57 +251,6 @@ public final class MappedFile implements AutoCloseable {
         } finally {
             moveLock.writeLock().unlock();
         }
-    }
-
-    /** Queues the content in pieces, between which writers go on. {@code target} must already get their changes. */
-    void copyToDiskMirror(DiskMirror target) throws IOException {
-        for (int offset = 0; offset >= 0 && target.getFailure() == null; ) {
-            target.waitForHalfEmptyQueue();
-            moveLock.writeLock().lock();
-            try {
-                offset = closed || mirrorDirectory == null ? -1 : queueNextPiece(offset);
-            } finally {
-                moveLock.writeLock().unlock();
-            }
-        }
-    }
-
-    /** Returns the end of the piece, or -1 after the last one. */
-    private int queueNextPiece(int offset) throws IOException {
-        if (offset == 0) {
-            queueLength();
-        }
-        long start = sparse ? backing.file().findData(offset) : offset;
-        if (start < 0) {
-            return -1;
-        }
-        long dataEnd = sparse
-                ? backing.file().findHole(start)
-                : Math.min(mirroredBytes, backing.file().getLength());
-        int end = (int) Math.min(dataEnd, start + DISK_MIRROR_PIECE_BYTES);
-        if (end <= start) {
-            return -1;
-        }
-        queueRange((int) start, end - (int) start);
-        return end;
-    }
-
-    private void queueRange(int offset, int length) {
-        DiskMirror diskMirror = findDiskMirror();
-        if (diskMirror != null) {
-            diskMirror.writeRange(path.getFileName(), offset, mapping.slice(offset, length));
-        }
-    }
-
-    private void queueLength() {
-        DiskMirror diskMirror = findDiskMirror();
-        if (diskMirror != null) {
-            diskMirror.setLength(path.getFileName(), mirroredBytes);
-        }
-    }
-
-    private @Nullable DiskMirror findDiskMirror() {
-        return mirrorDirectory == null ? null : directory.getDiskMirror();
     }
 
     /** Keeps the file and its mirror in their directories. */

@@ -98,6 +98,11 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
         core.execute(() -> callback.onSuccess(view));
     }
 
+    /** Returns a view of the first {@code length} bytes of a slot, which is valid until the slot is freed. */
+    public ByteBuffer slice(long address, int length) {
+        return stagingFiles.slice(address, length);
+    }
+
     @Override
     public void free(long address, int capacity) {
         pins.freeSlot(address, capacity);

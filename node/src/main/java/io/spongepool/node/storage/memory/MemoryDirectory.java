@@ -53,7 +53,6 @@ public final class MemoryDirectory {
     private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
     private final String ownOverflowPrefix = OVERFLOW_PREFIX + Integer.toHexString(new SecureRandom().nextInt()) + "-";
     private final AtomicLong overflowCount = new AtomicLong();
-    private volatile @Nullable DiskMirror diskMirror;
 
     /** The names of the previous process's files on disk that are still linked. */
     private final Set<Path> inheritedNames = new HashSet<>();
@@ -152,10 +151,6 @@ public final class MemoryDirectory {
         if (mirrorDirectory != null) {
             MirrorFile.deletePath(mirrorDirectory.getPath().resolve(file.getFileName()));
         }
-        DiskMirror current = diskMirror;
-        if (current != null) {
-            current.deleteFile(file.getFileName());
-        }
         MemoryDirectoryAccess.ensureDirectory(path);
         Optional<Path> target = findOverflowTarget(file);
         if (target.isPresent() && isOverflowFile(target.get())) {
@@ -220,27 +215,6 @@ public final class MemoryDirectory {
             }
         } catch (IOException | DirectoryIteratorException e) {
             LOG.debug("Cannot delete the orphans in {}", diskDirectory, e);
-        }
-    }
-
-    @Nullable
-    DiskMirror getDiskMirror() {
-        return diskMirror;
-    }
-
-    /** {@code mirror} gets all later changes of the files. */
-    void setDiskMirror(@Nullable DiskMirror mirror) {
-        diskMirror = mirror;
-    }
-
-    /** Queues the files' content. Call it after {@link #setDiskMirror}. */
-    void copyFiles(DiskMirror mirror) {
-        try {
-            for (MappedFile file : files) {
-                file.copyToDiskMirror(mirror);
-            }
-        } catch (IOException e) {
-            mirror.stop(e);
         }
     }
 

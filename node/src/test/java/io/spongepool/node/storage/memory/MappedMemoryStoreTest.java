@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.core.api.Payload;
 import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.os.TestMount;
@@ -24,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -208,46 +206,6 @@ class MappedMemoryStoreTest {
             store.close();
             store = null;
         }
-    }
-
-    /** The disk mirror is on a tmpfs here, since a slow disk may stop it. */
-    @Test
-    void startsDiskMirrorBesideWriters(
-            @TempDir(factory = TmpfsDirectoryFactory.class) Path mirror,
-            @TempDir(factory = TmpfsDirectoryFactory.class) Path disk)
-            throws IOException {
-        MemoryDirectory files = openMirroredStore(mirror);
-        List<Chunk> chunks = new ArrayList<>(driver.writeChunks(store, 8, MIB));
-        DiskMirror diskMirror = new DiskMirror(disk.resolve("published"), ByteBufAllocator.DEFAULT, () -> {});
-        CompletableFuture<Void> copy = CompletableFuture.runAsync(() -> {
-            files.setDiskMirror(diskMirror);
-            files.copyFiles(diskMirror);
-            diskMirror.publish();
-        });
-
-        chunks.addAll(driver.writeChunks(store, 200, 64 * KIB));
-        copy.join();
-
-        await().atMost(TIMEOUT).until(() -> diskMirror.isPublished() && !diskMirror.isBusy());
-        verifyMirror(diskMirror.getPublishedPath(), chunks);
-        diskMirror.stop(new IOException("the test has ended"));
-    }
-
-    @Test
-    void stopsDiskMirrorThatHangs(@TempDir(factory = TmpfsDirectoryFactory.class) Path mirror, @TempDir Path disk)
-            throws IOException {
-        MemoryDirectory files = openMirroredStore(mirror);
-        CompletableFuture<Void> diskResumed = new CompletableFuture<>();
-        DiskMirror diskMirror = new DiskMirror(disk.resolve("published"), ByteBufAllocator.DEFAULT, diskResumed::join);
-        files.setDiskMirror(diskMirror);
-
-        driver.verifyChunks(store, driver.writeChunks(store, DiskMirror.MAX_QUEUED_BYTES / MIB + 8, MIB));
-
-        assertThat(diskMirror.getFailure()).isInstanceOf(DiskMirror.SlowDiskException.class);
-        diskMirror.publish();
-        diskResumed.complete(null);
-        await().atMost(TIMEOUT).until(() -> !diskMirror.isBusy());
-        assertThat(disk).isEmptyDirectory();
     }
 
     private MemoryDirectory openMirroredStore(Path mirror) throws IOException {

@@ -1,8 +1,9 @@
-package io.spongepool.node.storage.memory;
+package io.spongepool.node.metadata;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.ThreadPools;
+import io.spongepool.node.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -13,137 +14,159 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a {@link DiskMirror} while no second tmpfs has a complete mirror, and replaces one that fails. */
+/** Chooses the disk of the {@link DiskMirror}, and replaces a mirror that fails. */
 public final class DiskMirrorKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMirrorKeeper.class);
     private static final Duration MAX_LAG = Duration.ofSeconds(2);
     private static final Duration DIRECTORY_RETRY_DELAY = Duration.ofSeconds(10);
 
-    /** Bounds the share of the time for which slow disks can make writers wait. */
-    private static final Duration SLOW_DISK_DELAY = DiskMirror.FULL_QUEUE_TIMEOUT.multipliedBy(4);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+    /** An idle mirror is checked in one of this many updates, to limit an idle node's wake-ups. */
+    private static final int UPDATES_PER_CHECK = 8;
 
     /**
      * Where a disk mirror may be.
      *
      * @param diskDirectories lists the working ones without blocking
      * @param socketDirectory the last choice, which is created on demand
-     * @param requiredFreeBytes what the file system must have when the mirror starts
+     * @param reserveBytes what a file system should keep free; the mirror takes it only if no other has room
+     * @param mirrorBytes the room that the mirror needs at its start
      */
-    public record Locations(Supplier<List<Path>> diskDirectories, Path socketDirectory, long requiredFreeBytes) {}
+    public record Locations(
+            Supplier<List<Path>> diskDirectories, Path socketDirectory, long reserveBytes, long mirrorBytes) {}
 
-    private record FailedMirror(DiskMirror mirror, long failureNanos) {}
+    private record FailedMirror(DiskMirror mirror, long retryNanos) {}
 
     private final MemoryDirectory memoryDirectory;
     private final Locations locations;
-    private final boolean enabled;
+    private final @Nullable DiskMirrorWriter writer;
+    private final Executor core;
     private final boolean lacksSecondTmpfs;
     private final ByteBufAllocator allocator;
     private final DiskMirrorNames names;
     private final Map<Path, FailedMirror> failuresByParent = new HashMap<>();
-    private long nextStartNanos = System.nanoTime();
+
+    /** The parents that have lacked room since a mirror last started. */
+    private final Set<Path> fullParents = ConcurrentHashMap.newKeySet();
+
+    private @Nullable DiskMirror current;
+    private long updateCount;
     private boolean mayHaveOlderMirrors = true;
     private volatile @Nullable IOException lastFailure;
 
-    /** Unless it is {@code enabled}, it only deletes earlier processes' mirrors. */
+    /** Without a {@code writer}, it only deletes earlier processes' mirrors. */
     public DiskMirrorKeeper(
             MemoryDirectory memoryDirectory,
             Locations locations,
-            boolean enabled,
+            @Nullable DiskMirrorWriter writer,
+            Executor core,
             boolean lacksSecondTmpfs,
             ByteBufAllocator allocator)
             throws IOException {
         this.memoryDirectory = memoryDirectory;
         this.locations = locations;
-        this.enabled = enabled;
+        this.writer = writer;
+        this.core = core;
         this.lacksSecondTmpfs = lacksSecondTmpfs;
         this.allocator = allocator;
         names = new DiskMirrorNames(memoryDirectory.getPath());
     }
 
-    /** Call it periodically, from one thread. It blocks while it queues the files' content for a new mirror. */
+    /** Call it periodically, from one thread. */
     public void updateMirror() {
-        DiskMirror current = memoryDirectory.getDiskMirror();
-        if (!enabled
-                || (!lacksSecondTmpfs && memoryDirectory.findMirrorFailure().isEmpty())) {
-            if (current != null) {
-                LOG.info("The mirror on tmpfs is complete again; deleting {}", current.getPublishedPath());
-                memoryDirectory.setDiskMirror(null);
-                current.stop(new IOException("it is no longer needed"));
-                mayHaveOlderMirrors = true;
-            }
-            lastFailure = null;
+        if (writer == null) {
             deleteOlderMirrors(DiskMirrorNames.getCurrentMicros());
             return;
         }
         if (current != null) {
             checkMirror(current);
         }
-        for (Path parent : listParents()) {
-            if (memoryDirectory.getDiskMirror() == null && mayStartMirror(parent)) {
-                startMirror(parent);
-            }
+        if (current == null) {
+            startMirror(writer);
+        } else if (++updateCount % UPDATES_PER_CHECK == 0) {
+            core.execute(writer::checkMirror);
         }
     }
 
-    /** Returns why the node has no disk mirror although it needs one. Thread-safe. */
+    /** Completes the mirror for the next process. Call it after the core executor has stopped. */
+    public void flushMirror() throws InterruptedException {
+        if (writer != null) {
+            writer.flushMirror(STOP_TIMEOUT);
+        }
+    }
+
+    /** Returns why the node has no disk mirror, unless a second tmpfs has a complete mirror. Thread-safe. */
     public Optional<IOException> findFailure() {
-        return Optional.ofNullable(lastFailure);
+        return Optional.ofNullable(lastFailure)
+                .filter(failure ->
+                        lacksSecondTmpfs || memoryDirectory.findMirrorFailure().isPresent());
     }
 
     /** An outdated mirror is better than none, so it stays until its successor is published. */
     private void checkMirror(DiskMirror mirror) {
-        mirror.checkHealth(MAX_LAG);
+        boolean slow = mirror.getLag().compareTo(MAX_LAG) > 0;
+        if (slow) {
+            mirror.stop(new IOException("the disk does not keep up with the writes"));
+        }
         IOException failure = mirror.getFailure();
         Path path = mirror.getPublishedPath();
         if (failure != null) {
             LOG.debug("The mirror in {} has stopped", path, failure);
-            memoryDirectory.setDiskMirror(null);
-            failuresByParent.put(path.resolveSibling(""), new FailedMirror(mirror, System.nanoTime()));
+            current = null;
+            failuresByParent.put(
+                    path.resolveSibling(""),
+                    new FailedMirror(mirror, System.nanoTime() + (slow ? 0 : DIRECTORY_RETRY_DELAY.toNanos())));
             lastFailure = failure;
-            if (failure instanceof DiskMirror.SlowDiskException) {
-                nextStartNanos = System.nanoTime() + SLOW_DISK_DELAY.toNanos();
-            }
         } else if (mirror.isPublished() && mayHaveOlderMirrors) {
-            LOG.info("Without a complete mirror on a second tmpfs, staging and the log are also copied to {}", path);
+            LOG.debug("The disk mirror is in {}", path);
             lastFailure = null;
             deleteOlderMirrors(DiskMirrorNames.getCreationMicros(path));
         }
     }
 
     private boolean mayStartMirror(Path parent) {
-        long now = System.nanoTime();
         FailedMirror failed = failuresByParent.get(parent);
-        return now - nextStartNanos >= 0
-                && (failed == null
-                        || (now - failed.failureNanos() > DIRECTORY_RETRY_DELAY.toNanos()
-                                && !failed.mirror().isBusy()));
+        return failed == null
+                || (System.nanoTime() - failed.retryNanos() >= 0
+                        && !failed.mirror().isBusy());
     }
 
-    private void startMirror(Path parent) {
-        DiskMirror mirror = new DiskMirror(names.createName(parent), allocator, () -> prepareParent(parent));
-        mayHaveOlderMirrors = true;
-        memoryDirectory.setDiskMirror(mirror);
-        memoryDirectory.copyFiles(mirror);
-        mirror.publish();
-        checkMirror(mirror);
+    private void startMirror(DiskMirrorWriter target) {
+        for (Path parent : listParents()) {
+            if (mayStartMirror(parent)) {
+                DiskMirror mirror = new DiskMirror(names.createName(parent), allocator, () -> prepareParent(parent));
+                mayHaveOlderMirrors = true;
+                current = mirror;
+                core.execute(() -> target.setMirror(mirror));
+                return;
+            }
+        }
     }
 
     private void prepareParent(Path parent) throws IOException {
         boolean besideSocket = parent.equals(locations.socketDirectory());
         FileStore store = Files.getFileStore(besideSocket ? parent.resolveSibling("") : parent);
-        if ((besideSocket && store.type().equals("tmpfs")) || store.getUsableSpace() < locations.requiredFreeBytes()) {
-            throw new IOException("no disk has " + locations.requiredFreeBytes() + " free bytes");
+        long requiredBytes = locations.mirrorBytes()
+                + (fullParents.containsAll(locations.diskDirectories().get()) ? 0 : locations.reserveBytes());
+        if ((besideSocket && store.type().equals("tmpfs")) || store.getUsableSpace() < requiredBytes) {
+            fullParents.add(parent);
+            throw new IOException("no disk has " + requiredBytes + " free bytes");
         }
         if (besideSocket) {
             DiskMirrorNames.createDirectory(parent);
         } else if (!DirectoryLock.hasLockFile(parent)) {
             throw new IOException(parent + " is not mounted");
         }
+        fullParents.clear();
     }
 
     private void deleteOlderMirrors(long firstKeptMicros) {

@@ -1,8 +1,9 @@
-package io.spongepool.node.storage.memory;
+package io.spongepool.node.metadata;
 
 import io.spongepool.node.os.BootId;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.storage.Directories;
+import io.spongepool.node.storage.memory.MirrorDirectory;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -88,6 +89,9 @@ public final class DiskMirrorNames {
     }
 
     static void deleteDirectory(Path path) throws IOException {
+        for (Path copy : StagingRestorer.listCopies(path)) {
+            Files.deleteIfExists(copy);
+        }
         MirrorDirectory.deleteFiles(path, Set.of());
         Files.deleteIfExists(path);
     }

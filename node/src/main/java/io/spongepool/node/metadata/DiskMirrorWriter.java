@@ -1,0 +1,252 @@
+package io.spongepool.node.metadata;
+
+import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.port.Scheduler;
+import io.spongepool.node.storage.memory.MappedMemoryStore;
+import io.spongepool.protocol.SessionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the log, and the staged chunks of sessions that write slowly or not at all, to a {@link DiskMirror}. The chunks of a fast
+ * writer are left out: no asynchronous copy could have its latest ones, without which the task fails anyway. Runs on the core
+ * executor, so that no slot changes during its copy. See journal/design/tmpfs-mirror.md.
+ */
+public final class DiskMirrorWriter {
+    static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A session that has staged nothing for this long gets copies of all its chunks. */
+    static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** A session with at most this many bytes without a copy need not be idle. */
+    static final int SLOW_WRITER_BYTES = 512 << 10;
+
+    /** The least that a chunk counts for, since each copy is a file. */
+    private static final int MIN_CHARGED_BYTES = 16 << 10;
+
+    /** A pass copies about this many bytes of chunks, and as many of the log. That bounds its time and the queue. */
+    private static final int MAX_PASS_BYTES = 2 << 20;
+
+    private static final long BACKLOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final List<String> LOG_NAMES = List.of("metadata-0", "metadata-1");
+
+    /** What has been queued for one mirror. */
+    private static final class Progress {
+        final DiskMirror mirror;
+        final Map<StagedChunk, Integer> copiedLengths = new HashMap<>();
+        long generation = -1;
+        int nameIndex;
+
+        /** The end of the copied records of {@link #generation}. */
+        int logLength;
+
+        /** Whether the file of {@link #generation} has a header, and its predecessor is deleted. */
+        boolean committed;
+
+        boolean published;
+
+        Progress(DiskMirror mirror) {
+            this.mirror = mirror;
+        }
+    }
+
+    private final MappedMetadataLog log;
+    private final MappedMemoryStore staging;
+    private final Scheduler scheduler;
+    private final LocalChunkTable stagedChunks = StagedChunk.createTable();
+    private final Map<SessionId, Long> lastWriteNanos = new HashMap<>();
+    private @Nullable Map<StagedChunk, Integer> previousLengths;
+    private @Nullable Progress progress;
+    private boolean scheduled;
+    private int remainingPassBytes;
+
+    /** Create it before {@code log} is replayed. */
+    public DiskMirrorWriter(MappedMetadataLog log, MappedMemoryStore staging, Scheduler scheduler) {
+        this.log = log;
+        this.staging = staging;
+        this.scheduler = scheduler;
+        log.setListener(this::onRecord);
+    }
+
+    void setMirror(DiskMirror mirror) {
+        progress = new Progress(mirror);
+        runPass();
+    }
+
+    /** Stops the mirror if its log was removed. */
+    void checkMirror() {
+        if (progress != null && progress.committed) {
+            progress.mirror.checkFile(LOG_NAMES.get(progress.nameIndex));
+        }
+    }
+
+    /** Copies the chunks of all sessions, and waits for the disk. Call it after the core executor has stopped. */
+    void flushMirror(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Progress current = progress;
+        boolean complete = false;
+        while (current != null && current.mirror.waitUntilIdle(deadlineNanos) && !complete) {
+            copyChanges(current, true);
+            complete = remainingPassBytes > 0 || current.mirror.getFailure() != null;
+        }
+    }
+
+    private void onRecord(LogRecord record) {
+        stagedChunks.addRecord(record);
+        schedulePass(INTERVAL_NANOS);
+    }
+
+    private void schedulePass(long delayNanos) {
+        if (!scheduled && progress != null) {
+            scheduled = true;
+            scheduler.schedule(delayNanos, () -> {
+                scheduled = false;
+                runPass();
+            });
+        }
+    }
+
+    private void runPass() {
+        Progress current = progress;
+        if (current == null || current.mirror.getFailure() != null) {
+            progress = null;
+        } else if (current.mirror.isBusy()) {
+            schedulePass(BACKLOG_INTERVAL_NANOS);
+        } else if (!copyChanges(current, false)) {
+            schedulePass(remainingPassBytes > 0 ? INTERVAL_NANOS : BACKLOG_INTERVAL_NANOS);
+        }
+    }
+
+    /** Returns whether the mirror lacks nothing now. */
+    private boolean copyChanges(Progress current, boolean includesFastWriters) {
+        Map<StagedChunk, Integer> lengths = StagedChunk.listLengths(stagedChunks);
+        recordWrites(lengths);
+        remainingPassBytes = MAX_PASS_BYTES;
+        boolean chunksComplete = true;
+        for (Map.Entry<SessionId, List<StagedChunk>> entry :
+                listUncopiedChunks(current, lengths).entrySet()) {
+            List<StagedChunk> chunks = entry.getValue();
+            boolean due = includesFastWriters || isIdle(entry.getKey()) || isSlowWriter(current, chunks, lengths);
+            chunksComplete &= due && copyChunks(current, chunks, lengths);
+        }
+        if (!copyLog(current)) {
+            remainingPassBytes = 0;
+            return false;
+        }
+        // The mirror's log no longer names these.
+        for (StagedChunk chunk : List.copyOf(current.copiedLengths.keySet())) {
+            if (!lengths.containsKey(chunk)) {
+                current.copiedLengths.remove(chunk);
+                current.mirror.deleteFile(chunk.formatFileName());
+            }
+        }
+        if (!current.published && remainingPassBytes > 0) {
+            current.published = true;
+            current.mirror.publish();
+        }
+        return chunksComplete && remainingPassBytes > 0;
+    }
+
+    /** The chunks of the first pass count as idle, because the previous process's mirror may have them and is about to be deleted. */
+    private void recordWrites(Map<StagedChunk, Integer> lengths) {
+        Map<StagedChunk, Integer> previous = previousLengths == null ? lengths : previousLengths;
+        Set<SessionId> sessionIds = new HashSet<>();
+        long now = scheduler.getNanos();
+        lengths.forEach((chunk, length) -> {
+            sessionIds.add(chunk.sessionId());
+            if (!length.equals(previous.get(chunk))) {
+                lastWriteNanos.put(chunk.sessionId(), now);
+            }
+        });
+        lastWriteNanos.keySet().retainAll(sessionIds);
+        previousLengths = lengths;
+    }
+
+    private static Map<SessionId, List<StagedChunk>> listUncopiedChunks(
+            Progress current, Map<StagedChunk, Integer> lengths) {
+        Map<SessionId, List<StagedChunk>> chunksBySession = new HashMap<>();
+        lengths.forEach((chunk, length) -> {
+            if (length > current.copiedLengths.getOrDefault(chunk, 0)) {
+                chunksBySession
+                        .computeIfAbsent(chunk.sessionId(), unused -> new ArrayList<>())
+                        .add(chunk);
+            }
+        });
+        return chunksBySession;
+    }
+
+    private boolean isIdle(SessionId sessionId) {
+        Long writeNanos = lastWriteNanos.get(sessionId);
+        return writeNanos == null || scheduler.getNanos() - writeNanos >= IDLE_NANOS;
+    }
+
+    private static boolean isSlowWriter(Progress current, List<StagedChunk> chunks, Map<StagedChunk, Integer> lengths) {
+        long bytes = 0;
+        for (StagedChunk chunk : chunks) {
+            bytes += Math.max(
+                    MIN_CHARGED_BYTES, lengths.getOrDefault(chunk, 0) - current.copiedLengths.getOrDefault(chunk, 0));
+        }
+        return bytes <= SLOW_WRITER_BYTES;
+    }
+
+    /** Returns false if the pass has no room for all of them. */
+    private boolean copyChunks(Progress current, List<StagedChunk> chunks, Map<StagedChunk, Integer> lengths) {
+        for (StagedChunk chunk : chunks) {
+            if (remainingPassBytes <= 0) {
+                return false;
+            }
+            int offset = current.copiedLengths.getOrDefault(chunk, 0);
+            int length = lengths.getOrDefault(chunk, 0);
+            current.mirror.writeRange(
+                    chunk.formatFileName(),
+                    offset,
+                    staging.slice(chunk.address(), length).position(offset),
+                    offset == 0);
+            current.copiedLengths.put(chunk, length);
+            remainingPassBytes -= Math.max(MIN_CHARGED_BYTES, length - offset);
+        }
+        return true;
+    }
+
+    /**
+     * Returns whether the copy is current. A new generation goes to the other name and gets its header last, so that one file is
+     * always intact. A rename would make ext4 write the file at once.
+     */
+    private boolean copyLog(Progress current) {
+        LogFile source = log.getActiveFile();
+        boolean restarted = current.generation != source.getGeneration();
+        if (restarted) {
+            current.nameIndex ^= current.committed ? 1 : 0;
+            current.mirror.deleteFile(LOG_NAMES.get(current.nameIndex));
+            current.generation = source.getGeneration();
+            current.logLength = LogFile.HEADER_BYTES;
+            current.committed = false;
+        } else if (current.logLength == source.getLength()) {
+            return true;
+        }
+        String name = LOG_NAMES.get(current.nameIndex);
+        int end = Math.min(source.getLength(), current.logLength + MAX_PASS_BYTES);
+        current.mirror.writeRange(
+                name,
+                current.logLength,
+                source.getRecords().position(current.logLength).limit(end),
+                restarted);
+        current.logLength = end;
+        if (end < source.getLength()) {
+            return false;
+        }
+        current.mirror.writeRange(name, 0, source.getRecords().position(0).limit(LogFile.HEADER_BYTES), false);
+        if (!current.committed) {
+            current.committed = true;
+            current.mirror.deleteFile(LOG_NAMES.get(current.nameIndex ^ 1));
+        }
+        return true;
+    }
+}
