@@ -3,8 +3,10 @@ package io.spongepool.node.peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.spongepool.core.message.PutBatches;
 import io.spongepool.node.peer.addressing.Peer;
 import io.spongepool.node.peer.codec.Frame;
 import io.spongepool.node.peer.codec.RoutingMessage;
@@ -105,6 +107,9 @@ final class PayloadLink {
             return;
         }
         socket = channel;
+        // No control frame can queue behind these bytes, so the kernel may take a whole batch with one wake-up.
+        long unsentBytes = Math.min(PutBatches.MAX_BYTES, context.sendLimiter.getUncopiedTransferBytes());
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, unsentBytes);
         reader = new PayloadReader(context, channel, connection, route);
         channel.pipeline().addLast(reader);
         channel.config().setAutoRead(true);

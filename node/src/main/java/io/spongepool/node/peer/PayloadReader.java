@@ -43,6 +43,10 @@ final class PayloadReader extends ChannelInboundHandlerAdapter {
 
     private final CRC32C putChecksum = new CRC32C();
     private int checksummedBytes;
+    /** Whether a threshold has been set for pending frames since the last read, and when that first happened. */
+    private boolean waiting;
+
+    private long waitStartNanos;
     private int stalledSeconds;
     private boolean released;
 
@@ -109,6 +113,10 @@ final class PayloadReader extends ChannelInboundHandlerAdapter {
             return;
         }
         stalledSeconds = 0;
+        if (waiting) {
+            waiting = false;
+            threshold.recordWait(System.nanoTime() - waitStartNanos);
+        }
         context.getCounter(Metric.PEER_RECEIVED_BYTES_TOTAL).add(byteCount);
         if (payload == null) {
             earlyBytes = input;
@@ -147,12 +155,23 @@ final class PayloadReader extends ChannelInboundHandlerAdapter {
     }
 
     private void updateThreshold() {
-        if (!pendingFrames.isEmpty()) {
-            ByteBuf received = payload != null ? payload : earlyBytes;
-            int missingBytes =
-                    pendingFrames.element().header().payloadBytes() - (received == null ? 0 : received.readableBytes());
-            threshold.setBytes(Math.min(missingBytes, context.receiveLimiter.getUncopiedTransferBytes()));
+        if (pendingFrames.isEmpty()) {
+            return;
         }
+        if (!waiting) {
+            waiting = true;
+            waitStartNanos = System.nanoTime();
+        }
+        int batchBytes = 0;
+        for (PendingFrame frame : pendingFrames) {
+            if (batchBytes > 0 && batchBytes + frame.header().payloadBytes() > threshold.getBatchBytes()) {
+                break;
+            }
+            batchBytes += frame.header().payloadBytes();
+        }
+        ByteBuf received = payload != null ? payload : earlyBytes;
+        int missingBytes = batchBytes - (received == null ? 0 : received.readableBytes());
+        threshold.setBytes(Math.min(missingBytes, context.receiveLimiter.getUncopiedTransferBytes()));
     }
 
     private void updateThrottle(int byteCount) {

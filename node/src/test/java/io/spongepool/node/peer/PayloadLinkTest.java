@@ -143,6 +143,25 @@ class PayloadLinkTest {
         assertThat(receiver.disconnects).isEmpty();
     }
 
+    /** The batch takes 7 s, and its first reply an eighth of a second. */
+    @Test
+    void deliversTheFirstReplyOfASlowBatchBeforeTheLast() throws Exception {
+        TestPeer sender = new TestPeer(TestPeer.createSettings(MIB / 8, 0), credentials, allocator);
+        peers.add(sender);
+        TestPeer receiver = startPeer(0, 0);
+        establishLink(sender, receiver);
+        long startBytes = receiver.getMetric(Metric.PEER_RECEIVED_BYTES_TOTAL);
+
+        sender.core.execute(() -> {
+            sender.sendTo(receiver, createReply(Frame.MIN_DETACHED_BYTES, true));
+            sender.sendTo(receiver, createReply(MIB / 8 * 7, true));
+        });
+
+        assertThat(takeVerifiedReply(receiver)).isEqualTo(Frame.MIN_DETACHED_BYTES);
+        assertThat(receiver.getMetric(Metric.PEER_RECEIVED_BYTES_TOTAL) - startBytes)
+                .isLessThan(MIB / 8 * 7);
+    }
+
     @ParameterizedTest
     @CsvSource({"3.10.0-1160.el7.x86_64, false", "4.9.0, false", "4.18.0-553.el8, true", "6.1, true", "unknown, false"})
     void setsReceiveThresholdFromLinux418(String kernelRelease, boolean expected) {

@@ -6,19 +6,19 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.owner.read.CursorTable.Cursor;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.owner.session.OwnedFile;
+import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.port.PrefetchStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +43,30 @@ final class ChunkPrefetcher {
     /** Each chunk can be a mapping of its own, and Linux allows a process 65,530. */
     private static final int MAX_CHUNK_COUNT = 16 << 10;
 
+    /**
+     * The gets of a batch go to one holder together, and share their TLS records and both nodes' wake-ups. A batch occupies the
+     * link for at most this long. See journal/design/get-batches.md.
+     */
+    private static final long BATCH_NANOS = 7 * Durations.MILLISECOND;
+
+    private static final long MAX_BATCH_BYTES = 4 << 20;
+
+    /** Shortens the batches on a link that is far slower than its setting. */
+    private static final int MIN_BATCHES_PER_LINK_WINDOW = 8;
+
+    /**
+     * A chunk waits for others of its holder until its reader has covered this fraction of the distance to it, or is within
+     * {@link #SUFFICIENT_SHARE_CHUNKS}.
+     */
+    private static final int BATCH_WAIT_DIVISOR = 3;
+
+    private record BatchKey(Session session, NodeInfo holder) {}
+
     private static final class Entry {
         final Chunk chunk;
+
+        /** The reader's offset at which the chunk stops waiting for a full batch. */
+        final long dueOffset;
 
         /** The reads that wait for the fetch. */
         final List<Runnable> waiters = new ArrayList<>(0);
@@ -56,13 +78,20 @@ final class ChunkPrefetcher {
         /** Whether the chunk counts toward {@code arrivedBytes}. */
         boolean arrived;
 
-        Entry(Chunk chunk) {
+        Entry(Chunk chunk, long readOffset) {
             this.chunk = chunk;
+            this.dueOffset = Math.min(
+                    readOffset + (chunk.getOffset() - readOffset) / BATCH_WAIT_DIVISOR,
+                    chunk.getOffset() - (long) SUFFICIENT_SHARE_CHUNKS * chunk.getLength());
         }
     }
 
     private static final class FileState {
         final Queue<Entry> entries = new ArrayDeque<>();
+
+        /** The last of {@link #entries}, whose {@code dueOffset} the reader has not reached. */
+        final Queue<Entry> undueEntries = new ArrayDeque<>();
+
         long endOffset;
     }
 
@@ -71,8 +100,8 @@ final class ChunkPrefetcher {
     private final Map<OwnedFile, FileState> files = new HashMap<>();
     private final Map<Chunk, Entry> entries = new HashMap<>();
 
-    /** The entries whose fetches wait for the link, oldest first. */
-    private final Set<Entry> queuedEntries = new LinkedHashSet<>();
+    /** The entries whose fetches wait for a full batch or for the link. */
+    private final BatchQueue<BatchKey, Entry> queuedEntries = new BatchQueue<>();
 
     private long usedBytes;
     private long fetchingBytes;
@@ -88,8 +117,14 @@ final class ChunkPrefetcher {
      * {@code fetchListener} receives each chunk before its fetch.
      */
     void onRead(Cursor cursor, long shareBytes, int fileCount, Consumer<Chunk> fetchListener) {
+        releaseChunks(cursor.file, cursor.getNextOffset() - cursor.getRequestBytes());
+        addEntries(cursor, shareBytes, fileCount, fetchListener);
+        closeDueBatches(cursor.file, cursor.getNextOffset());
+        startQueuedFetches();
+    }
+
+    private void addEntries(Cursor cursor, long shareBytes, int fileCount, Consumer<Chunk> fetchListener) {
         OwnedFile file = cursor.file;
-        releaseChunks(file, cursor.getNextOffset() - cursor.getRequestBytes());
         PrefetchStore store = context.prefetchStore;
         long chunkBytes = context.settings.getChunkBytes();
         if (store == null || !store.isSupported() || shareBytes >= SUFFICIENT_SHARE_CHUNKS * chunkBytes) {
@@ -112,12 +147,12 @@ final class ChunkPrefetcher {
                 offset = state.endOffset) {
             Chunk chunk = file.findChunk(offset);
             state.endOffset = chunk.getEndOffset();
-            if (chunk.getOffset() == offset && decoder.isRemote(chunk)) {
+            NodeInfo holder = chunk.getOffset() == offset ? decoder.findHolder(chunk) : null;
+            if (holder != null) {
                 fetchListener.accept(chunk);
-                addEntry(state, chunk);
+                addEntry(state, new Entry(chunk, cursor.getNextOffset()), holder);
             }
         }
-        startQueuedFetches();
     }
 
     boolean containsChunk(Chunk chunk) {
@@ -131,7 +166,7 @@ final class ChunkPrefetcher {
             callback.onSuccess(entry.data.slice(range.offset(), range.length()));
             return;
         }
-        if (queuedEntries.contains(entry)) {
+        if (queuedEntries.removeItem(entry)) {
             startFetch(entry);
         }
         entry.waiters.add(() -> {
@@ -168,29 +203,48 @@ final class ChunkPrefetcher {
         while (state != null
                 && !state.entries.isEmpty()
                 && state.entries.element().chunk.getEndOffset() <= endOffset) {
-            removeEntry(state.entries.remove());
+            Entry entry = state.entries.remove();
+            if (entry.equals(state.undueEntries.peek())) {
+                state.undueEntries.remove();
+            }
+            removeEntry(entry);
         }
     }
 
-    private void addEntry(FileState state, Chunk chunk) {
-        Entry entry = new Entry(chunk);
+    private int getBatchChunkCount() {
+        long bytes = Math.min(
+                Durations.getBytesIn(BATCH_NANOS, context.settings.getLinkBytesPerSecond()),
+                decoder.getLinkLimitBytes() / MIN_BATCHES_PER_LINK_WINDOW);
+        return (int) (Math.min(MAX_BATCH_BYTES, bytes) / context.settings.getChunkBytes());
+    }
+
+    private void closeDueBatches(OwnedFile file, long readOffset) {
+        FileState state = files.get(file);
+        while (state != null && !state.undueEntries.isEmpty() && state.undueEntries.element().dueOffset <= readOffset) {
+            queuedEntries.closeBatchOf(state.undueEntries.remove());
+        }
+    }
+
+    private void addEntry(FileState state, Entry entry, NodeInfo holder) {
+        Chunk chunk = entry.chunk;
         entries.put(chunk, entry);
         state.entries.add(entry);
-        queuedEntries.add(entry);
+        state.undueEntries.add(entry);
+        queuedEntries.addItem(new BatchKey(chunk.getFile().getSession(), holder), entry, getBatchChunkCount());
         usedBytes += chunk.getLength();
     }
 
     /** A started fetch cannot be canceled and delays later reads, so they are limited to the link's measured window. */
     private void startQueuedFetches() {
-        while (!queuedEntries.isEmpty() && fetchingBytes < decoder.getLinkLimitBytes()) {
-            startFetch(queuedEntries.iterator().next());
+        while (queuedEntries.hasClosedBatch() && fetchingBytes < decoder.getLinkLimitBytes()) {
+            List<Entry> batch = queuedEntries.removeClosedBatch();
+            decoder.runAsBatch(() -> batch.forEach(this::startFetch));
         }
     }
 
     private void startFetch(Entry entry) {
         PrefetchStore store = requireNonNull(context.prefetchStore);
         Chunk chunk = entry.chunk;
-        queuedEntries.remove(entry);
         fetchingBytes += chunk.getLength();
         Callback<Payload> completion = Callback.of(data -> finishEntry(entry, data), failure -> {
             removeEntry(entry);
@@ -225,7 +279,7 @@ final class ChunkPrefetcher {
 
     private void removeEntry(Entry entry) {
         if (entries.remove(entry.chunk, entry)) {
-            queuedEntries.remove(entry);
+            queuedEntries.removeItem(entry);
             usedBytes -= entry.chunk.getLength();
             releaseData(entry);
         }

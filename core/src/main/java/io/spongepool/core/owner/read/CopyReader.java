@@ -108,9 +108,14 @@ public final class CopyReader {
         return chunk.getLocation().tier() == Tier.LOCAL_DISK ? diskSource : null;
     }
 
-    /** Returns whether {@code chunk} would be read from another node. */
-    boolean isRemote(Chunk chunk) {
-        return chunk.getLocation() instanceof Location.Remote || cleanCopies.findReadableCopy(chunk) != null;
+    /** Returns the other node from which {@code chunk} would be read, if any. */
+    @Nullable
+    NodeInfo findHolder(Chunk chunk) {
+        if (chunk.getLocation() instanceof Location.Remote remote) {
+            return remote.holder();
+        }
+        CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(chunk);
+        return cleanCopy == null ? null : cleanCopy.holder();
     }
 
     long getLinkLimitBytes() {

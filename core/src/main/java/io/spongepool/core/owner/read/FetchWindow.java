@@ -4,9 +4,12 @@ import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.owner.session.Session;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the backlog of tasks' remote fetches on this node, where sessions take turns, and out of the sockets, where one
@@ -36,6 +39,8 @@ final class FetchWindow {
         }
     }
 
+    private record Request(Session session, int bytes, Consumer<Runnable> starter) {}
+
     private final NodeContext context;
     private final FairQueue queue;
 
@@ -45,6 +50,9 @@ final class FetchWindow {
     private long lastSessionNumber = -1;
     private long lastSessionChangeNanos = Durations.NEVER;
     private boolean timerScheduled;
+
+    /** The requests of the running {@link #runAsBatch} action. */
+    private @Nullable List<Request> batch;
 
     FetchWindow(NodeContext context) {
         this.context = context;
@@ -59,16 +67,43 @@ final class FetchWindow {
 
     /** Runs {@code starter}, now or later. It receives the action that ends its fetch, after a failure too. */
     void enqueueFetch(Session session, int bytes, Consumer<Runnable> starter) {
+        Request request = new Request(session, bytes, starter);
+        if (batch == null) {
+            enqueueRequests(List.of(request));
+        } else {
+            batch.add(request);
+        }
+    }
+
+    /** The fetches that {@code action} enqueues, all of one session, start together once the window has room for all. */
+    void runAsBatch(Runnable action) {
+        List<Request> requests = new ArrayList<>();
+        batch = requests;
+        action.run();
+        batch = null;
+        if (!requests.isEmpty()) {
+            enqueueRequests(requests);
+        }
+    }
+
+    private void enqueueRequests(List<Request> requests) {
+        Session session = requests.get(0).session();
         if (session.getNumber() != lastSessionNumber) {
             lastSessionChangeNanos = lastSessionNumber < 0 ? Durations.NEVER : context.getNanos();
             lastSessionNumber = session.getNumber();
         }
-        queue.acquireBytes(session, bytes, () -> {
-            Fetch fetch = new Fetch(bytes);
-            countedFetches.add(fetch);
-            scheduleExpiry();
-            starter.accept(() -> releaseFetch(fetch));
-        });
+        long bytes = 0;
+        for (Request request : requests) {
+            bytes += request.bytes();
+        }
+        queue.acquireBytes(session, bytes, () -> requests.forEach(this::startFetch));
+    }
+
+    private void startFetch(Request request) {
+        Fetch fetch = new Fetch(request.bytes());
+        countedFetches.add(fetch);
+        scheduleExpiry();
+        request.starter().accept(() -> releaseFetch(fetch));
     }
 
     private void releaseFetch(Fetch fetch) {

@@ -6,6 +6,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.ChunkEncoding;
 import io.spongepool.core.log.Location;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.ChunkRange;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Obtains a range of a chunk's plaintext: from staging, or by fetching and decoding the blocks that contain it. */
 public final class RangeDecoder {
@@ -109,9 +111,15 @@ public final class RangeDecoder {
                         callback::onFailure));
     }
 
-    /** Returns whether {@code chunk} would be read from another node. */
-    boolean isRemote(Chunk chunk) {
-        return fetcher.isRemote(chunk);
+    /** Returns the other node from which {@code chunk} would be read, if any. */
+    @Nullable
+    NodeInfo findHolder(Chunk chunk) {
+        return fetcher.findHolder(chunk);
+    }
+
+    /** See {@link FetchWindow#runAsBatch}. */
+    void runAsBatch(Runnable action) {
+        fetcher.runAsBatch(action);
     }
 
     /** Returns the bytes that may be in flight from all holders together. */

@@ -6,6 +6,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.RemoteHolder;
@@ -64,7 +65,7 @@ public final class RangeFetcher {
 
     /** Fetches {@code range}. The callback runs in a later task. */
     public void fetchRange(StoredRange range, Mode mode, Callback<Payload> callback) {
-        if (mode != Mode.READ || !isRemote(range.chunk())) {
+        if (mode != Mode.READ || findHolder(range.chunk()) == null) {
             startFetch(range, mode, callback);
             return;
         }
@@ -100,8 +101,13 @@ public final class RangeFetcher {
         }
     }
 
-    boolean isRemote(Chunk chunk) {
-        return copyReader.isRemote(chunk);
+    @Nullable
+    NodeInfo findHolder(Chunk chunk) {
+        return copyReader.findHolder(chunk);
+    }
+
+    void runAsBatch(Runnable action) {
+        window.runAsBatch(action);
     }
 
     long getLinkLimitBytes() {
