@@ -36,6 +36,7 @@ Each file has one problem, the options that were tried with their figures, and t
 - [Strict tier order against overflow](tier-overflow.md)
 - [Holder choice under stale hints](holder-choice.md)
 - [Stripe width and chunk size](stripe-width.md)
+- [Idle memory behind a poor disk](poor-disks.md)
 - [Racks as failure domains](rack-failure-domains.md)
 - [Drains and faults at the peak](drains-at-the-peak.md)
 - [Serving tasks in an order](task-order.md)

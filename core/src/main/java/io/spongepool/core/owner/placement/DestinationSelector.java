@@ -127,17 +127,17 @@ public final class DestinationSelector {
         FailureDomainSet admitting = new FailureDomainSet(context, tolerance.racksSeparated);
         FailureDomainSet lenders = new FailureDomainSet(context, tolerance.racksSeparated);
         FailureDomainSet withMemory = new FailureDomainSet(context, tolerance.racksSeparated);
-
+        List<RemoteHolder> candidates = new ArrayList<>();
         int congestionVotes = 0;
         long diskBytesPerSecond = 0;
         for (RemoteHolder holder : workingSet.getMembers()) {
-
             if (!isUsable(holder, tolerance.slowAllowed)
                     || !request.fits(holder)
                     || (holder.isDiskBusy() && !busyAllowed)) {
                 continue;
             }
             usable.tryAddNode(holder.getNode());
+            candidates.add(holder);
             diskBytesPerSecond += holder.getLoad().diskBytesPerSecond();
             congestionVotes += holder.isCongested() ? 1 : -1;
             if (busyAllowed || priority >= holder.getLoad().minPriority()) {
@@ -152,6 +152,7 @@ public final class DestinationSelector {
             }
         }
         boolean congested = congestionVotes >= 0;
+        maxCount = StripeWidthLimit.getMemberCount(candidates, maxCount);
         int count = Math.min(maxCount, admitting.size());
         // The last free slots of mostly full lenders go to wide stripes that mix tiers, not to mirrors.
         boolean hasMemory = withMemory.size() >= 2 && 2 * withMemory.size() >= Math.min(count, lenders.size());
