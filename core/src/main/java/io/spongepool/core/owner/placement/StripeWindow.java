@@ -8,7 +8,9 @@ import io.spongepool.core.message.PutBatches;
 
 /** Measures the rate at which stripes leave this node, and bounds the bytes in flight accordingly. */
 public final class StripeWindow {
-    private static final long TARGET_LATENCY_NANOS = 50 * Durations.MILLISECOND;
+    /** A stripe waits for its slowest member, and busy machines pause for tens of milliseconds. The rate grows below this. */
+    private static final long TARGET_LATENCY_NANOS = 150 * Durations.MILLISECOND;
+
     /** A batch of stripes has at most the bytes that leave in this time. */
     static final long BATCH_NANOS = 30 * Durations.MILLISECOND;
     /** One batch is encoded, one is sent, and one waits for its slowest holder. Staging holds a fourth. */
