@@ -29,6 +29,11 @@ public interface Network {
         return 0;
     }
 
+    /** Returns the share, from 0 to 1, of their runnable time in about the last minute for which transfers had a core. */
+    default double getCpuShare() {
+        return 1;
+    }
+
     /** Returns false while other nodes are known to fail to connect to this one. */
     default boolean acceptsConnections() {
         return true;

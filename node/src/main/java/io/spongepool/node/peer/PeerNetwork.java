@@ -137,6 +137,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
         return threadLoad.getCpuBoundShare();
     }
 
+    @Override
+    public double getCpuShare() {
+        return threadLoad.getCpuShare();
+    }
+
     public PeerEcho getEcho() {
         return connector.routing.echo;
     }

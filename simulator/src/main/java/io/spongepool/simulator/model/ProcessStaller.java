@@ -16,12 +16,14 @@ public final class ProcessStaller {
         this.random = node.queue.random.split();
         this.meanStallNanos = (double) meanStallNanos;
         this.meanGapNanos = (double) meanStallNanos * (1 - timeFraction) / timeFraction;
+        node.cpuShare = 1 - timeFraction;
         scheduleStall();
     }
 
     /** A stall that has begun still ends. */
     public void stopStalls() {
         stopped = true;
+        node.cpuShare = 1;
     }
 
     private void scheduleStall() {

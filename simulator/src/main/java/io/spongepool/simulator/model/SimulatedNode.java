@@ -93,6 +93,9 @@ public final class SimulatedNode implements EventLog {
     public long corruptionNanos = Durations.NEVER;
     /** The link is far slower than its configured rate. */
     public boolean linkThrottled;
+
+    /** The share of the time for which the process is not stalled. */
+    double cpuShare = 1;
     /** A partial partition: messages to and from these nodes are lost. */
     public List<SimulatedNode> blockedPeers = List.of();
 
@@ -246,6 +249,11 @@ public final class SimulatedNode implements EventLog {
     }
 
     private final class NetworkPort implements Network {
+        @Override
+        public double getCpuShare() {
+            return cpuShare;
+        }
+
         @Override
         public void send(String address, PeerMessage message) {
             network.send(SimulatedNode.this, address, message);
