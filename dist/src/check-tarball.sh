@@ -1,11 +1,16 @@
 #!/usr/bin/env bash
-# Unpacks the built tarball outside the checkout, checks its class data archive and runs the demo from it.
+# Unpacks the built tarball outside the checkout, checks its links and its class data archive, and runs the demo from it.
 set -euo pipefail
 log_directory=$(realpath "$(dirname "$0")/../../report/src/test/logs")
 directory=$(mktemp --directory --tmpdir 'spongepool tarball.XXXXXX')
 trap 'rm -rf "$directory"' EXIT
 tar --extract --file "$(dirname "$0")"/../target/spongepool-*.tar.gz --directory "$directory" --strip-components=1
 cd "$directory"
+# The manual's relative links must resolve inside the installation.
+grep --only-matching --with-filename --perl-regexp '\]\(\K[^)#:]+(?=[)#])' ./*.md docs/*.md |
+  while IFS=: read -r page target; do
+    ls --directory "${page%/*}/$target" >/dev/null
+  done
 bin/spongepool archive-classes
 archive_log=$(SPONGEPOOL_JAVA_OPTS='--dry-run -Xshare:on -Xlog:cds' bin/spongepool node)
 grep 'lib/node-[0-9]*\.jsa' <<<"$archive_log"

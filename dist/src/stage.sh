@@ -43,7 +43,7 @@ stage_installation() {
     done
   done
   [[ ! -f $class_list ]] || install --mode=644 "$class_list" "$destination/lib"
-  cp -r bin docs ./*.md dist/src/monitoring dist/src/deb/*.service "$destination"
+  cp -r bin docs journal ./*.md dist/src/monitoring dist/src/deb/*.service "$destination"
 }
 
 # Records the classes that a node loads at start-up, for 'spongepool archive-classes'.
