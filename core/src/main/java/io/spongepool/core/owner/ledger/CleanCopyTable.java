@@ -155,8 +155,7 @@ public final class CleanCopyTable {
         if (copy == null || unansweredPuts.contains(copy)) {
             return null;
         }
-        RemoteHolder holder = holders.getOrCreate(copy.holder());
-        return holder.isAnswering() && !holder.isSlow(context.getNanos()) ? copy : null;
+        return holders.getOrCreate(copy.holder()).isSlowToRead(context.getNanos()) ? null : copy;
     }
 
     /** Returns whether the neighbors of {@code chunk} on its disk probably have copies, so that reading ahead is waste. */

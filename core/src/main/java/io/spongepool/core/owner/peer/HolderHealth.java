@@ -6,9 +6,17 @@ import io.spongepool.core.common.Durations;
 final class HolderHealth {
     private static final long MAX_SLOW_PENALTY_NANOS = 3 * Durations.SECOND;
 
+    /**
+     * A busy host pauses a process for tens to hundreds of milliseconds. The prefetch covers that, whereas an unplanned rebuild
+     * fetches a whole stripe and reads a disk. See journal/design/slow-holders.md.
+     */
+    private static final long MAX_TOLERATED_PAUSE_NANOS = 400 * Durations.MILLISECOND;
+
     private final PayloadHealth payloadHealth = new PayloadHealth();
     private final TransferSpeed transferSpeed = new TransferSpeed();
-    private boolean silent;
+    /** The start of the overdue probe, if nothing has arrived since. */
+    private long silentSinceNanos = Durations.NEVER;
+
     private long lastReplyRunningNanos = Durations.NEVER;
     private long failureRunningNanos = Durations.NEVER;
     private long probeStartNanos = Durations.NEVER;
@@ -35,14 +43,18 @@ final class HolderHealth {
 
     /** Returns whether a probe is overdue, and nothing has arrived since. */
     boolean isSilent() {
-        return silent;
+        return silentSinceNanos != Durations.NEVER;
     }
 
     boolean isSuspect(long nowNanos) {
-        return silent
+        return isSilent() || nowNanos < slowUntilNanos || isSlowToRead(nowNanos);
+    }
+
+    /** Unlike {@link #isSuspect}, this excludes a pause that has ended or is likely to end soon. */
+    boolean isSlowToRead(long nowNanos) {
+        return (isSilent() && nowNanos - silentSinceNanos >= MAX_TOLERATED_PAUSE_NANOS)
                 || isUnreachable()
                 || payloadHealth.isFailing()
-                || nowNanos < slowUntilNanos
                 || transferSpeed.isSlow(nowNanos);
     }
 
@@ -51,7 +63,7 @@ final class HolderHealth {
     }
 
     void recordReply(long runningNanos) {
-        silent = false;
+        silentSinceNanos = Durations.NEVER;
         failureRunningNanos = Durations.NEVER;
         lastReplyRunningNanos = runningNanos;
     }
@@ -80,6 +92,8 @@ final class HolderHealth {
     }
 
     void markSilentIfProbeOverdue(long nowNanos, long timeoutNanos) {
-        silent |= probeStartNanos != Durations.NEVER && nowNanos - probeStartNanos >= timeoutNanos;
+        if (!isSilent() && probeStartNanos != Durations.NEVER && nowNanos - probeStartNanos >= timeoutNanos) {
+            silentSinceNanos = probeStartNanos;
+        }
     }
 }

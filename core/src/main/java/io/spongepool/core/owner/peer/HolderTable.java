@@ -129,22 +129,23 @@ public final class HolderTable {
     }
 
     /**
-     * Runs {@code hedge} at most once, if a request stays pending on a slow holder. A probe tells a slow holder from a
+     * Runs {@code hedge} at most once, if a put stays pending on a slow holder. A probe tells a slow holder from a
      * disk queue, where a hedge would only add to the load of equally busy disks.
      */
     public void watchRequest(RemoteHolder holder, BooleanSupplier isPending, Runnable hedge) {
-        long startNanos = context.getRunningNanos();
-        watchRequest(
-                holder,
-                isPending,
-                () -> context.getRunningNanos() - startNanos >= STUCK_REQUEST_NANOS + 4 * meanLatencyNanos,
-                hedge);
+        BooleanSupplier isStuck = startStuckTimer();
+        scheduleCheck(holder, isPending, () -> holder.isSuspect(context.getNanos()) || isStuck.getAsBoolean(), hedge);
     }
 
-    /** The same, but also runs {@code hedge} on a holder that answers probes once {@code isOverdue} is true. */
-    public void watchRequest(
-            RemoteHolder holder, BooleanSupplier isPending, BooleanSupplier isOverdue, Runnable hedge) {
+    /** The same for a get, whose hedge is costly: it waits for {@link RemoteHolder#isSlowToRead} or {@code isOverdue}. */
+    public void watchGet(RemoteHolder holder, BooleanSupplier isPending, BooleanSupplier isOverdue, Runnable hedge) {
         scheduleCheck(holder, isPending, isOverdue, hedge);
+    }
+
+    /** Returns a test of whether a request that starts now has taken too long even for a holder that answers probes. */
+    public BooleanSupplier startStuckTimer() {
+        long startNanos = context.getRunningNanos();
+        return () -> context.getRunningNanos() - startNanos >= STUCK_REQUEST_NANOS + 4 * meanLatencyNanos;
     }
 
     public void onDisconnect(String address) {
@@ -205,7 +206,7 @@ public final class HolderTable {
             }
             long now = context.getNanos();
             holder.getHealth().markSilentIfProbeOverdue(now, getHedgeDelayNanos());
-            if (holder.isSuspect(now) || isOverdue.getAsBoolean()) {
+            if (holder.isSlowToRead(now) || isOverdue.getAsBoolean()) {
                 hedge.run();
                 progress.request();
             } else {

@@ -97,12 +97,12 @@ public final class RemoteHolder {
         return !health.isUnreachable() && !health.isSilent();
     }
 
-    /** Returns whether its link or its cores are far slower than those of the other holders. */
-    public boolean isSlow(long nowNanos) {
-        return health.getTransferSpeed().isSlow(nowNanos);
+    /** Returns whether a rebuild or the owner's disk is expected to deliver a chunk sooner than this holder. */
+    public boolean isSlowToRead(long nowNanos) {
+        return health.isSlowToRead(nowNanos) || pathIntegrity.isSuspect(nowNanos);
     }
 
-    /** Returns whether puts and reads should avoid this holder. */
+    /** Returns whether puts should avoid this holder. Another holder costs them nothing, so a short pause suffices. */
     public boolean isSuspect(long nowNanos) {
         return health.isSuspect(nowNanos) || pathIntegrity.isSuspect(nowNanos);
     }

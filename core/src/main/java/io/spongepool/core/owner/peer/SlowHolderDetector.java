@@ -34,9 +34,12 @@ final class SlowHolderDetector {
 
         measured.sort(Comparator.comparingLong(TransferSpeed::getLatencyNanos).reversed());
         long limitNanos = getLimitNanos(measured);
+        long serviceLimitNanos = getServiceLimitNanos(measured);
         int maxSlowCount = Math.max(1, (measured.size() + slowCount) / MAX_SLOW_DIVISOR);
         for (TransferSpeed speed : measured) {
-            if (speed.checkLatency(limitNanos) && slowCount < maxSlowCount && isBottleneck(speed, measured)) {
+            if (speed.checkLatency(limitNanos, serviceLimitNanos)
+                    && slowCount < maxSlowCount
+                    && isBottleneck(speed, measured)) {
                 slowCount++;
                 speed.startPenalty(nowNanos);
             }
@@ -51,12 +54,16 @@ final class SlowHolderDetector {
         List<TransferSpeed> concurrent = sortedSpeeds.stream()
                 .filter(other -> other.isConcurrentWith(speed))
                 .toList();
-        long[] serviceNanos = concurrent.stream()
+        return speed.getLatencyNanos() > getLimitNanos(concurrent)
+                && speed.getServiceNanos() > getServiceLimitNanos(concurrent);
+    }
+
+    private static long getServiceLimitNanos(List<TransferSpeed> speeds) {
+        long[] serviceNanos = speeds.stream()
                 .mapToLong(TransferSpeed::getServiceNanos)
                 .sorted()
                 .toArray();
-        return speed.getLatencyNanos() > getLimitNanos(concurrent)
-                && speed.getServiceNanos() > SLOW_FACTOR * serviceNanos[serviceNanos.length / 2];
+        return speeds.isEmpty() ? Long.MAX_VALUE : SLOW_FACTOR * serviceNanos[serviceNanos.length / 2];
     }
 
     private static long getLimitNanos(List<TransferSpeed> sortedSpeeds) {

@@ -11,6 +11,9 @@ final class TransferSpeed {
     /** A pause of the holder ends in one burst of late replies, which must not count as a slow link. */
     private static final long MIN_LATE_NANOS = 200 * Durations.MILLISECOND;
 
+    /** Each pause is one long gap between replies, whereas a slow link has one before every reply. */
+    private static final int MIN_LONG_GAP_COUNT = 3;
+
     /** This many transfers since the last penalty show that the holder had recovered. */
     private static final int RECOVERY_SAMPLE_COUNT = 64;
 
@@ -23,6 +26,12 @@ final class TransferSpeed {
     private int sampleCount;
     private long lastSampleNanos = Durations.NEVER;
     private long lateSinceNanos = Durations.NEVER;
+    private long latencyLimitNanos = Long.MAX_VALUE;
+    private long gapLimitNanos = Long.MAX_VALUE;
+
+    /** The gaps above {@link #gapLimitNanos} since the last transfer that was within {@link #latencyLimitNanos}. */
+    private int longGapCount;
+
     private long penaltyNanos;
     private long penaltyEndNanos = Durations.NEVER;
 
@@ -30,8 +39,9 @@ final class TransferSpeed {
         if (!isSlow(nowNanos)) {
             latencyNanos += (nanos - latencyNanos) / 2;
             sampleCount = Math.min(sampleCount + 1, RECOVERY_SAMPLE_COUNT);
-            serviceNanos += (Math.min(nanos, nowNanos - lastSampleNanos) - serviceNanos)
-                    / Math.min(sampleCount, SERVICE_SAMPLE_COUNT);
+            long gapNanos = Math.min(nanos, nowNanos - lastSampleNanos);
+            serviceNanos += (gapNanos - serviceNanos) / Math.min(sampleCount, SERVICE_SAMPLE_COUNT);
+            longGapCount = nanos <= latencyLimitNanos ? 0 : longGapCount + (gapNanos > gapLimitNanos ? 1 : 0);
             lastSampleNanos = nowNanos;
         }
     }
@@ -54,7 +64,9 @@ final class TransferSpeed {
     }
 
     /** Returns whether the latency has exceeded the limits of this and earlier calls for {@link #MIN_LATE_NANOS}. */
-    boolean checkLatency(long limitNanos) {
+    boolean checkLatency(long limitNanos, long gapLimitNanos) {
+        this.latencyLimitNanos = limitNanos;
+        this.gapLimitNanos = gapLimitNanos;
         if (latencyNanos <= limitNanos) {
             lateSinceNanos = Durations.NEVER;
             return false;
@@ -62,7 +74,7 @@ final class TransferSpeed {
         if (lateSinceNanos == Durations.NEVER) {
             lateSinceNanos = lastSampleNanos;
         }
-        return lastSampleNanos - lateSinceNanos >= MIN_LATE_NANOS;
+        return lastSampleNanos - lateSinceNanos >= MIN_LATE_NANOS && longGapCount >= MIN_LONG_GAP_COUNT;
     }
 
     /** Tasks pay for each new measurement of a slow holder, so the penalty doubles until the holder recovers. */
@@ -74,6 +86,7 @@ final class TransferSpeed {
         latencyNanos = 0;
         lateSinceNanos = Durations.NEVER;
         sampleCount = 0;
+        longGapCount = 0;
         lastSampleNanos = Durations.NEVER;
     }
 

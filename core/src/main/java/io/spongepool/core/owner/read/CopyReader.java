@@ -277,7 +277,8 @@ public final class CopyReader {
                         cleanCopies.recordLoss(range.chunk());
                         readDisk();
                     }));
-            holders.watchRequest(holders.getOrCreate(copy.holder()), () -> !finished, this::readDisk);
+            holders.watchGet(
+                    holders.getOrCreate(copy.holder()), () -> !finished, holders.startStuckTimer(), this::readDisk);
         }
 
         private void onCopyRead(Payload data) {

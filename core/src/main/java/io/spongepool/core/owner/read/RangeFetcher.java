@@ -169,7 +169,7 @@ public final class RangeFetcher {
                     range, this::isNeeded, Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
             if (location instanceof Location.Remote remote && !rebuildStarted) {
                 // A long wait alone is no reason to rebuild: it is normal behind the queue of a busy disk.
-                holders.watchRequest(
+                holders.watchGet(
                         holders.getOrCreate(remote.holder()),
                         () -> !finished,
                         () -> rebuilder.isSlowerThanSiblings(chunk),

@@ -71,7 +71,7 @@ public final class Rebuilder {
     public boolean isSuspect(Chunk chunk) {
         return chunk.isDamaged()
                 || (chunk.getLocation() instanceof Location.Remote remote
-                        && holders.getOrCreate(remote.holder()).isSuspect(context.getNanos()));
+                        && holders.getOrCreate(remote.holder()).isSlowToRead(context.getNanos()));
     }
 
     /**
