@@ -144,6 +144,19 @@ class AdmissionTest {
         assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({Priority.REPAIR + ", STORED_ON_DISK", Priority.URGENT + ", BUSY", PRIORITY + ", BUSY"})
+    void admitsOnlyRepairsToReservedSpace(long priority, PutResult expectedResult) {
+        startHolder(0, 8);
+        network.send(owner, "holder", PeerMessage.Renew.createReserveRequest(1, 1, 45_000, 8L * CHUNK_BYTES));
+        queue.runFor(200 * MILLISECOND);
+
+        network.send(owner, "holder", createPut(owner, 2, PutTarget.DISK, false, priority));
+        queue.runFor(2 * SECOND);
+
+        assertThat(requireNonNull(replies.get(2L)).result()).isEqualTo(expectedResult);
+    }
+
     private SimulatedNode startHolder(long poolSize, long diskSize) {
         SimulatedNode holder = new SimulatedNode(
                 queue,
@@ -169,6 +182,11 @@ class AdmissionTest {
     }
 
     static PeerMessage.Put createPut(SimulatedNode owner, long sequence, PutTarget target, boolean corrupt) {
+        return createPut(owner, sequence, target, corrupt, PRIORITY);
+    }
+
+    private static PeerMessage.Put createPut(
+            SimulatedNode owner, long sequence, PutTarget target, boolean corrupt, long priority) {
         Content content = Content.ofSource(SimulatedCodec.KEYSTREAM_FLAG + sequence, 0, CHUNK_BYTES);
         return new PeerMessage.Put(
                 sequence,
@@ -178,7 +196,7 @@ class AdmissionTest {
                 45_000,
                 content.computeChecksum() + (corrupt ? 1 : 0),
                 0,
-                PRIORITY,
+                priority,
                 owner.process.createPayload(content),
                 true);
     }

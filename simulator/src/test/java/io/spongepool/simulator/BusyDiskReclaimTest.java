@@ -32,8 +32,7 @@ class BusyDiskReclaimTest {
     private static final NodeParameters SETTINGS = new NodeParameters(
             List.of("n0"), CHUNK_BYTES, 8, 32, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, 1190L * MIB);
 
-    private final EventQueue queue = new EventQueue(1);
-    private final SimulatedNetwork network = new SimulatedNetwork(queue);
+    private EventQueue queue = new EventQueue(1);
     private final List<SimulatedNode> lenders = new ArrayList<>();
     private final List<SimulatedNode> owners = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
@@ -62,6 +61,17 @@ class BusyDiskReclaimTest {
         owners.forEach(owner -> owner.disk.device.setReaderCount(8));
 
         assertThat(measureReclaimSeconds(lenders)).isLessThan(60);
+    }
+
+    /** With this seed, the owners empty several tails whose direct writes are still queued, before they reach the last tail. */
+    @Test
+    void doesNotWaitForRewritesOfTailsThatOwnersHaveEmptied() {
+        queue = new EventQueue(2);
+        startCluster(48);
+        writeBurst();
+        lenders.get(0).disk.device.setReaderCount(64);
+
+        assertThat(measureReclaimSeconds(lenders.subList(0, 1))).isLessThan(20);
     }
 
     /** The first urgent write-back has 64 MiB, and takes a minute. */
@@ -154,6 +164,7 @@ class BusyDiskReclaimTest {
     }
 
     private void startCluster(int memoryGib) {
+        SimulatedNetwork network = new SimulatedNetwork(queue);
         for (int index = 0; index < 2 * LENDER_COUNT; index++) {
             long poolBytes = index < LENDER_COUNT ? memoryGib * GIB : 0;
             long dirtyBytes = (long) (SimulatedNode.Hardware.DIRTY_RATIO * (double) (poolBytes + 2 * GIB));

@@ -8,6 +8,7 @@ import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.ReadMode;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.message.Priority;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
@@ -17,7 +18,9 @@ import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,6 +137,27 @@ class RackTest {
 
         assertThat(listProblemTitles()).contains("Data unreadable");
         assertThat(replies.size()).isZero();
+    }
+
+    @Test
+    void claimsRepairReserveForRepairsButNotForRackSeparation() {
+        writeFile("AAAAAAAAAA");
+        Set<Long> priorities = new HashSet<>();
+        network.interceptor = (receiver, message, delivery) -> {
+            if (message instanceof PeerMessage.Put put) {
+                priorities.add(put.priority());
+            }
+            delivery.run();
+        };
+
+        nodes.subList(1, 4).forEach(node -> restartNode(node, "B"));
+        queue.runFor(30 * SECOND);
+        assertThat(priorities).containsExactly(Priority.URGENT);
+
+        priorities.clear();
+        destroyNode(nodes.get(5));
+        queue.runFor(30 * SECOND);
+        assertThat(priorities).contains(Priority.REPAIR);
     }
 
     /** Starts the owner, and a lender in each rack that a character of {@code racks} names. */

@@ -77,7 +77,7 @@ final class Evacuator {
     /** Returns for each lease about {@code maxCount} copies that its owner should move next. */
     Map<Lease, List<HeldCopy>> selectOwnerMoves(int maxCount) {
         Map<Lease, List<HeldCopy>> copiesByLease = new LinkedHashMap<>();
-        long remainingBytes = excessBytes.getAsLong() - sumRewriteBytes();
+        long remainingBytes = getUnassignedBytes();
         for (int index = 0; index < pendingJobs.size() && remainingBytes > 0; index++) {
             remainingBytes -= trySelectJob(pendingJobs.get(index), copiesByLease, maxCount)
                     ? pendingJobs.get(index).getBytes()
@@ -121,7 +121,7 @@ final class Evacuator {
     private void startRewrites() {
         while (buffers.getWaiterCount() == 0
                 && rewrites.size() < MAX_REWRITE_COUNT
-                && sumRewriteBytes() < excessBytes.getAsLong()
+                && getUnassignedBytes() > 0
                 && context.environment.metadataLog().canGrow()) {
             // A tail that its owner is moving goes last.
             Job job = pendingJobs.stream()
@@ -163,6 +163,18 @@ final class Evacuator {
                             startRewrites();
                         })
                         .start());
+    }
+
+    /**
+     * Returns the excess that no rewrite will release. A tail that its owner has emptied is no longer in the excess, although its
+     * last direct write can stay in a busy device for a minute.
+     */
+    private long getUnassignedBytes() {
+        return excessBytes.getAsLong()
+                - rewrites.stream()
+                        .filter(job -> !job.listRemainingCopies().isEmpty())
+                        .mapToLong(Job::getBytes)
+                        .sum();
     }
 
     private long sumRewriteBytes() {
