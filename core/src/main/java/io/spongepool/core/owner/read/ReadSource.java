@@ -77,8 +77,12 @@ final class ReadSource {
                 session, length, sharedQueue == null ? start : () -> sharedQueue.acquireBytes(session, length, start));
     }
 
+    long getPendingBytes() {
+        return window.getAcquiredBytes();
+    }
+
     boolean isIdle() {
-        return window.getAcquiredBytes() == 0;
+        return getPendingBytes() == 0;
     }
 
     /** Returns the time since a read last finished. */

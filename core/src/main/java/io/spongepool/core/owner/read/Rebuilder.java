@@ -4,6 +4,7 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteSemaphore;
+import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.PayloadCollector;
 import io.spongepool.core.log.Location;
@@ -80,13 +81,27 @@ public final class Rebuilder {
      */
     boolean isSlowerThanSiblings(Chunk chunk) {
         ReadSource source = copyReader.findSource(chunk);
-        long excessNanos = source == null ? 0 : source.getExpectedLatencyNanos() - holders.getHedgeDelayNanos();
+        long excessNanos = source == null
+                ? 0
+                : source.getExpectedLatencyNanos() - holders.getHedgeDelayNanos() - getPauseRebuildNanos(chunk, source);
         if (excessNanos <= 0 || !hasHealthySiblings(chunk)) {
             return false;
         }
         return listSiblings(chunk).stream()
                 .map(copyReader::findSource)
                 .allMatch(sibling -> sibling == null || SLOW_FACTOR * sibling.getPeakLatencyNanos() < excessNanos);
+    }
+
+    /**
+     * Returns the time of this node's link for the rebuilds of all pending reads, if the chunk's holder is paused. They would
+     * all finish when it resumes, whereas the backlog of a slow link or disk takes longer than any rebuild.
+     */
+    private long getPauseRebuildNanos(Chunk chunk, ReadSource source) {
+        return chunk.getLocation() instanceof Location.Remote remote
+                        && !holders.getOrCreate(remote.holder()).isAnswering()
+                ? Durations.getTransferNanos(
+                        source.getPendingBytes() * listSiblings(chunk).size(), context.settings.getLinkBytesPerSecond())
+                : 0;
     }
 
     public boolean hasHealthySiblings(Chunk chunk) {
