@@ -103,3 +103,20 @@ Two rules against that were tried later, in `evicted-copies-peak` with 15 worker
 Neither was kept. A task that only waits can starve, and so be slower than on local files. The gain is small because the disks are the bound: 1.1 bytes written and
 0.5 read for each byte, with a seek for every two chunks read, keep all of them busy for 42 s, which is 2.4x. Only bytes that are read within their lifetime
 of 6 s avoid that, and the largest task's link needs 12 s for its write and its merge. No real machine has evicted such memory so far.
+
+## The owner's memory limited the holders' lookahead
+
+The disks read three times the bytes that they served. Counters for each cause of a load, in `evicted-peak` with 6 owners and 4 lenders on real processes, showed why:
+
+- **Half of all reads were not announced.** One lookahead served both the local disks and the holders, and it had to fit the local chunks into the owner's memory. On a full
+  worker it was 0. Holders then guessed, with windows of a whole turn and with the rest of each file in idle time, and loaded parity, chunks with clean copies and chunks that had been read.
+- The first evictions went unnoticed for too long, and slots waited for a check before they [moved](discardable-pool.md#the-move-follows-the-confirmation).
+
+The two lookaheads are now separate. Simulator, means of two seeds; seconds of the slowest tasks and of the longest merges, and bytes read from disks for each byte:
+
+| | `evicted-peak`, 15 workers | `peak-4tb`, 15 workers | `short-quarter-peak`, 10 workers |
+|---|---|---|---|
+| Before | 29.8, 6.7, 0.052 | 35.3, 10.8, 0.196 | 70.3, 16.2, 0.040 |
+| These changes, with the growing windows below | 28.8, 6.3, 0.027 | 32.1, 7.9, 0.144 | 67.6, 14.0, 0.010 |
+
+Not kept: read-ahead windows that start at one slot and grow fourfold. They spare an isolated read its window, but an unannounced merge of 20 runs took 3.5% longer.

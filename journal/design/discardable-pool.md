@@ -38,3 +38,15 @@ The gains are in the table of [announced reads](announced-reads.md#what-each-cha
 - A read of a copy that the kernel has taken maps the zero page, which `mincore` reports as resident. The read failed correctly and went to the disk,
   but the copy stayed, and its loss was not counted. A failed read now frees the copy. The test double had hidden this.
 - The checks of P3, in the simulator and on real processes, counted the copies as the JVM's own memory or trusted the node's metric. They count them now.
+
+## The move follows the confirmation
+
+The write-back now [follows the kernel's flusher](disk-rate.md), so a slot is confirmed within about 100 ms of its write, and the third option above works.
+A slot moves at its confirmation. It no longer takes memory twice, which was up to the whole release budget, and no longer waits for the next check when memory is full.
+Before Linux 6.5 the confirmation is still late. So unconfirmed slots are copied as before while over 1/64 of the copied bytes is evicted unconfirmed.
+
+Counters on real processes showed that nearly all other losses in `evicted-peak` fell in the first 4 s after the first one: 103 of 110 MiB. The checks were 2 s apart, which is 20 s at
+that scenario's scale. Their interval now follows `disk.backing-time`, and is the same with its default.
+
+Not kept: a check of the eight oldest slots at each tick. It gained as much as the shorter interval, and woke a thread ten times a second.
+[Announced reads](announced-reads.md#the-owners-memory-limited-the-holders-lookahead) has the figures.

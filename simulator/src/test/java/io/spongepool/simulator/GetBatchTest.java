@@ -8,7 +8,6 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.status.Metric;
 import io.spongepool.simulator.model.NodeParameters;
-import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.SimulatedNode.Hardware;
 import java.time.Duration;
@@ -25,8 +24,6 @@ class GetBatchTest extends MergeTestBase {
     private static final int RUN_COUNT = 32;
     private static final int TOTAL_BYTES = 512 * MIB;
     private static final int REQUEST_BYTES = CHUNK_BYTES / 4;
-
-    private final SimulatedNetwork network = new SimulatedNetwork(queue);
 
     /** Without a pause the link is the bound, so the fetch window must keep the batches together. */
     @ParameterizedTest

@@ -30,6 +30,7 @@ abstract class MergeTestBase {
     static final long DISK_RATE = 50 * MIB;
 
     final EventQueue queue = new EventQueue(1);
+    final SimulatedNetwork network = new SimulatedNetwork(queue);
     final List<SimulatedNode> nodes = new ArrayList<>();
     final List<Failure> failures = new ArrayList<>();
     private int taskCount;
@@ -146,7 +147,6 @@ abstract class MergeTestBase {
     }
 
     void startCluster(List<Hardware> hardware) {
-        SimulatedNetwork network = new SimulatedNetwork(queue);
         var settings = new NodeParameters(
                 List.of("n1"),
                 CHUNK_BYTES,

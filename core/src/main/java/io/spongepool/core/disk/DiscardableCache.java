@@ -26,6 +26,9 @@ final class DiscardableCache {
     /** Once the kernel has taken this fraction of the copies, they last no longer than pages, and no more are made. */
     private static final int MAX_LOSS_DIVISOR = 8;
 
+    /** Unconfirmed slots get their copies while this fraction of the copied bytes is evicted before its confirmation. */
+    private static final int MAX_EARLY_LOSS_DIVISOR = 64;
+
     /** Bounds the buffers, and the memory that the kernel cannot take back yet. */
     private static final int MAX_COPYING_COUNT = 4;
 
@@ -51,6 +54,7 @@ final class DiscardableCache {
     private long periodStartNanos;
     private long copiedBytes;
     private long lostBytes;
+    private long earlyLostBytes;
 
     DiscardableCache(DiskContext context) {
         this.context = context;
@@ -91,10 +95,20 @@ final class DiscardableCache {
                 && !pagesResident
                 && context.readAhead.getCachedBytes() + context.preloader.getBytes() <= spareBytes) {
             lastPageEvictionNanos = context.getNanos();
-        } else if (!hadCopy && pagesResident && isActive() && fitsStore(slot) && chunkFile.volume.isHealthy()) {
+            earlyLostBytes += chunkFile.unconfirmedRanges.overlaps(slot) ? slot.length() : 0;
+        } else if (!hadCopy && pagesResident) {
             queueSlot(chunkFile, slot);
         }
         return pagesResident;
+    }
+
+    /** Call it for a slot that stays pooled, when the device has confirmed it. The kernel may evict it from now on. */
+    void moveConfirmedSlot(ChunkFile chunkFile, Range slot) {
+        if (hasCopy(chunkFile.getAddress(slot))) {
+            releasePagesIfWritten(chunkFile, slot);
+        } else {
+            queueSlot(chunkFile, slot);
+        }
     }
 
     /** Returns false, without using {@code callback}, if the slot has no copy. The read fails if the copy is gone. */
@@ -131,6 +145,7 @@ final class DiscardableCache {
             periodStartNanos = nowNanos;
             copiedBytes = 0;
             lostBytes = 0;
+            earlyLostBytes = 0;
         }
         return nowNanos - lastPageEvictionNanos < EVIDENCE_NANOS && lostBytes <= copiedBytes / MAX_LOSS_DIVISOR;
     }
@@ -164,12 +179,22 @@ final class DiscardableCache {
         removeSlot(address);
     }
 
-    /** The kernel may write and evict an unconfirmed slot before the store notices, so that gets its copy early. */
+    /**
+     * Before Linux 6.5, the kernel writes and evicts slots long before the store notices. An earlier copy prevents that, but
+     * takes memory that new chunks could have.
+     */
+    private boolean canCopyUnconfirmed(Range slot) {
+        return earlyLostBytes > copiedBytes / MAX_EARLY_LOSS_DIVISOR
+                && context.readCacheBudget.getCommittedBytes() + slot.length() <= spareBytes;
+    }
+
     private void queueSlot(ChunkFile chunkFile, Range slot) {
+        if (!isActive() || !fitsStore(slot) || !chunkFile.volume.isHealthy()) {
+            return;
+        }
         long address = chunkFile.getAddress(slot);
         boolean unconfirmed = chunkFile.unconfirmedRanges.overlaps(slot);
-        if (copyingAddresses.contains(address)
-                || (unconfirmed && context.readCacheBudget.getCommittedBytes() + slot.length() > spareBytes)) {
+        if (copyingAddresses.contains(address) || (unconfirmed && !canCopyUnconfirmed(slot))) {
             return;
         }
         if (unconfirmed) {

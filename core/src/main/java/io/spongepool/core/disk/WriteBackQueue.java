@@ -461,6 +461,9 @@ final class WriteBackQueue {
         }
         if (written && dirty.chunkFile.pooledRanges.contains(slot.range)) {
             dirty.chunkFile.inactiveRanges.add(slot.range);
+            if (!slot.freed && slot.waiter == null) {
+                context.discardableCache.moveConfirmedSlot(dirty.chunkFile, slot.range);
+            }
         }
         notifyWaiter(slot, written);
     }

@@ -107,9 +107,32 @@ class DiscardableCacheTest extends StoreTestBase {
     }
 
     @Test
+    void movesASlotWhenTheDiskConfirmsItAndNotBefore() {
+        writeMovedSlots();
+        disk.blockCalls("writeBack");
+        List<Long> addresses = writeSlots(20, MIB, 1);
+        findEvictedSlots(addresses);
+        assertThat(copies.writeCount).isEqualTo(10);
+        assertThat(store.getCommittedCacheBytes()).isZero();
+
+        evictSlots(addresses.subList(0, 4), false);
+        freeSlots(addresses.subList(4, 5));
+        disk.unblockCalls("writeBack");
+        clock.runForMillis(30_000);
+
+        assertThat(copies.writeCount).isEqualTo(25);
+        assertThat(store.getDiscardableBytes()).isEqualTo(25 * MIB);
+        assertThat(disk.getCachedBytes()).isZero();
+    }
+
+    @Test
     void keepsThePagesOfASlotUntilItIsOnDisk() {
         writeMovedSlots();
         disk.blockCalls("writeBack");
+        // Only after such a loss are unconfirmed slots copied.
+        List<Long> lostAddresses = writeSlots(1, MIB, 1);
+        evictPages(lostAddresses.get(0));
+        assertThat(findEvictedSlots(lostAddresses)).isEqualTo(lostAddresses);
         List<Long> addresses = writeSlots(100, MIB, 1);
 
         findEvictedSlots(addresses);

@@ -2,6 +2,7 @@ package io.spongepool.core.owner.read;
 
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CleanCopyTable;
 import io.spongepool.core.owner.peer.OwnerIdentity;
 import io.spongepool.core.owner.read.CursorTable.Cursor;
@@ -10,16 +11,10 @@ import io.spongepool.core.owner.session.ChunkRange;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Session;
 import io.spongepool.protocol.TierBytes;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Predicts the chunks that sequential readers will need in the next seconds, and announces them to their disks. The
- * read cache lasts a merge for a fraction of a second, which is less than a busy disk needs for a load. See
- * journal/design/announced-reads.md.
+ * Announces the chunks that sequential readers will need in the next seconds to their disks. The read cache lasts a merge
+ * for a fraction of a second, which is less than a busy disk needs for a load. See journal/design/announced-reads.md.
  */
 public final class ReadAnnouncer {
     /** The lookahead is what a reader takes in this fraction of the backing time: by default, in 25 s. */
@@ -28,185 +23,82 @@ public final class ReadAnnouncer {
     /** The announcements of this fraction of the horizon share their messages. */
     private static final int BATCH_DIVISOR = 32;
 
-    /** Bounds the loads for a reader that stops early, as a multiple of the bytes that it has read. */
-    private static final int GROWTH_FACTOR = 16;
-
-    private static final int MIN_LOOKAHEAD_CHUNKS = 2;
-    private static final int MAX_UNOPENED_FILE_COUNT = 4096;
-
-    private static final class FileState {
-        long nextOffset;
-        long announcedOffset;
-    }
-
-    private static final class SessionState {
-        final Map<OwnedFile, FileState> files = new HashMap<>();
-
-        /** The files that a reader of one file at a time is expected to open next. */
-        final Queue<OwnedFile> nextFiles = new ArrayDeque<>();
-
-        /** The unread bytes of {@link #files}, and those of them that are announced. */
-        long remainingBytes;
-
-        long announcedBytes;
-
-        FileState getOrCreateFile(OwnedFile file) {
-            return files.computeIfAbsent(file, unused -> {
-                remainingBytes += file.getLength();
-                return new FileState();
-            });
-        }
-
-        void setOffsets(FileState file, long nextOffset, long announcedOffset) {
-            remainingBytes -= nextOffset - file.nextOffset;
-            announcedBytes += (announcedOffset - nextOffset) - (file.announcedOffset - file.nextOffset);
-            file.nextOffset = nextOffset;
-            file.announcedOffset = announcedOffset;
-        }
-    }
-
     private final NodeContext context;
+    private final long horizonNanos;
     private final AnnouncementBatcher batcher;
-    private final Map<Session, SessionState> sessions = new HashMap<>();
 
-    /** A listing takes time for each file of a session, so it is not repeated for each read. */
-    private long lastListingNanos = Durations.NEVER;
+    /** The two are separate, so that a shortage of this node's memory does not shorten the holders' lookahead. */
+    private final ReadPredictor localPredictor;
+
+    private final ReadPredictor remotePredictor;
 
     public ReadAnnouncer(NodeContext context, OwnerIdentity identity, CleanCopyTable cleanCopies, Rebuilder rebuilder) {
         this.context = context;
-        this.batcher = new AnnouncementBatcher(
-                context, identity, cleanCopies, rebuilder, getHorizonNanos() / BATCH_DIVISOR, this::getRemainingBytes);
-        cleanCopies.setLossListener(this::onCleanCopyLoss);
+        horizonNanos = context.settings.getBackingTime().toNanos() / HORIZON_DIVISOR;
+        localPredictor = new ReadPredictor(context, horizonNanos, this::getLocalLimitBytes, this::addLocalChunk);
+        remotePredictor = new ReadPredictor(context, horizonNanos, this::getRemoteLimitBytes, this::addRemoteChunk);
+        batcher = new AnnouncementBatcher(
+                context,
+                identity,
+                cleanCopies,
+                rebuilder,
+                horizonNanos / BATCH_DIVISOR,
+                remotePredictor::getRemainingBytes);
+        cleanCopies.setLossListener(chunk -> {
+            localPredictor.repeatChunk(chunk);
+            remotePredictor.repeatChunk(chunk);
+        });
     }
 
     /** Call for each sequential read, before it is served. {@code mergeWidth} is the number of files read together. */
     void onRead(Cursor cursor, int mergeWidth) {
-        OwnedFile file = cursor.file;
-        long maxBytes = getMaxLookaheadBytes(file.getSession(), mergeWidth);
-        if (maxBytes == 0) {
-            return;
-        }
-        SessionState session = sessions.computeIfAbsent(file.getSession(), unused -> new SessionState());
-        FileState state = session.getOrCreateFile(file);
-        long offset = cursor.getNextOffset() - cursor.getRequestBytes();
-        boolean seeks = offset > state.announcedOffset
-                || (offset < state.nextOffset && cursor.getSequentialBytes() == cursor.getRequestBytes());
-        session.setOffsets(state, offset, seeks ? offset : state.announcedOffset);
-        announceChunks(session, file, cursor.getNextOffset());
-        session.setOffsets(state, cursor.getNextOffset(), state.announcedOffset);
-        long totalBytes = (long)
-                Math.min((double) maxBytes, cursor.getUnblockedBytesPerSecond() * getHorizonNanos() / Durations.SECOND);
-        long lookaheadBytes = Math.min(
-                (long) (getShare(session, cursor, mergeWidth) * totalBytes),
-                GROWTH_FACTOR * cursor.getSequentialBytes());
-        // Announcing half of the lookahead at a time gives the disks long extents.
-        long fetchOffset = Math.max(state.nextOffset, cursor.prefetchOffset);
-        if (state.announcedOffset - fetchOffset < lookaheadBytes / 2) {
-            announceChunks(session, file, fetchOffset + lookaheadBytes);
-        }
-        if (mergeWidth == 1 && state.announcedOffset == file.getLength()) {
-            announceNextFiles(session, file, Math.min(totalBytes, GROWTH_FACTOR * cursor.getSessionReadBytes()));
-        }
-        batcher.sendIfPending(file.findChunk(cursor.getNextOffset() - 1));
+        localPredictor.onRead(cursor, mergeWidth);
+        remotePredictor.onRead(cursor, mergeWidth);
+        batcher.sendIfPending(cursor.file.findChunk(cursor.getNextOffset() - 1));
     }
 
-    /** Call before {@code range} is prefetched, since a disk reads far ahead of an unannounced read. */
+    /** Call before {@code range} is prefetched, since a disk guesses the reads that follow an unannounced one. */
     void onFetch(ChunkRange range, int mergeWidth) {
-        OwnedFile file = range.chunk().getFile();
-        SessionState session = sessions.get(file.getSession());
-        if (session != null && getMaxLookaheadBytes(file.getSession(), mergeWidth) > 0) {
-            announceChunks(session, file, range.getFileEnd());
-        }
+        localPredictor.onFetch(range, mergeWidth);
+        remotePredictor.onFetch(range, mergeWidth);
         batcher.sendIfPending(range.chunk());
     }
 
     void forgetFile(OwnedFile file) {
-        SessionState session = sessions.get(file.getSession());
-        FileState state = session == null ? null : session.files.remove(file);
-        if (session != null && state != null) {
-            session.setOffsets(state, file.getLength(), file.getLength());
-            if (session.files.isEmpty()) {
-                sessions.remove(file.getSession());
-            }
-        }
+        localPredictor.forgetFile(file);
+        remotePredictor.forgetFile(file);
     }
 
-    private void onCleanCopyLoss(Chunk chunk) {
-        FileState state = findFileState(chunk.getFile());
-        if (state != null && chunk.getOffset() >= state.nextOffset && chunk.getOffset() < state.announcedOffset) {
+    private void addLocalChunk(Chunk chunk) {
+        if (!(chunk.getLocation() instanceof Location.Remote)) {
             batcher.addChunk(chunk);
         }
     }
 
-    /**
-     * Returns 0 if the session should announce nothing: because all of it is in memory, or because whole chunks of all its
-     * files would take too much memory, where the disks' read-ahead loads parts of chunks.
-     */
-    private long getMaxLookaheadBytes(Session session, int mergeWidth) {
-        TierBytes storedBytes = session.getStoredBytes();
-        if (storedBytes.localDisk() + storedBytes.remoteDisk() == 0) {
-            return 0;
+    private void addRemoteChunk(Chunk chunk) {
+        if (!(chunk.getLocation() instanceof Location.LocalDisk)) {
+            batcher.addChunk(chunk);
         }
+    }
+
+    /** Returns the lookahead whose chunks on the local disks fit in this node's memory. */
+    private long getLocalLimitBytes(Session session) {
         TierBytes bytes = session.getBytesToRead();
-        long maxBytes = bytes.remoteMemory() + bytes.remoteDisk() == 0
-                ? Long.MAX_VALUE
-                : Durations.getBytesIn(getHorizonNanos(), context.settings.getLinkBytesPerSecond());
-        if (bytes.localDisk() > 0) {
-            double localShare = (double) bytes.localDisk() / bytes.getTotal();
-            maxBytes = Math.min(maxBytes, (long) (context.environment.disk().getPreloadLimitBytes() / localShare));
+        if (bytes.localDisk() == 0) {
+            return getRemoteLimitBytes(session);
         }
-        return maxBytes / mergeWidth < (long) MIN_LOOKAHEAD_CHUNKS * context.settings.getChunkBytes() ? 0 : maxBytes;
+        double localShare = (double) bytes.localDisk() / bytes.getTotal();
+        long limitBytes = (long) (context.environment.disk().getPreloadLimitBytes() / localShare);
+        return bytes.remoteMemory() + bytes.remoteDisk() == 0
+                ? limitBytes
+                : Math.min(limitBytes, getRemoteLimitBytes(session));
     }
 
-    /** A merge reads its runs in proportion to their lengths, which are known once it has opened them all. */
-    private static double getShare(SessionState session, Cursor cursor, int mergeWidth) {
-        double lengthShare = (double) (cursor.file.getLength() - cursor.getNextOffset()) / (session.remainingBytes + 1);
-        return Math.max(1.0 / mergeWidth, session.files.size() >= mergeWidth ? lengthShare : 0);
-    }
-
-    /** Files are usually read in the order of their creation. A wrong guess uses up the lookahead, and so ends the guessing. */
-    private void announceNextFiles(SessionState session, OwnedFile current, long lookaheadBytes) {
-        if (session.announcedBytes >= lookaheadBytes / 2 || session.files.size() >= MAX_UNOPENED_FILE_COUNT / 2) {
-            return;
-        }
-        long nowNanos = context.getRunningNanos();
-        if (session.nextFiles.isEmpty() && nowNanos - lastListingNanos > getHorizonNanos() / BATCH_DIVISOR) {
-            lastListingNanos = nowNanos;
-            current.getSession().getFiles().values().stream()
-                    .dropWhile(file -> !file.equals(current))
-                    .skip(1)
-                    .forEach(session.nextFiles::add);
-        }
-        while (!session.nextFiles.isEmpty()
-                && session.announcedBytes < lookaheadBytes
-                && session.files.size() < MAX_UNOPENED_FILE_COUNT) {
-            OwnedFile file = session.nextFiles.remove();
-            if (file.isSealed() && !file.isDeleted() && file.getReadableOffset() == 0) {
-                announceChunks(session, file, lookaheadBytes - session.announcedBytes);
-            }
-        }
-    }
-
-    private void announceChunks(SessionState session, OwnedFile file, long end) {
-        FileState state = session.getOrCreateFile(file);
-        while (state.announcedOffset < Math.min(end, file.getLength())) {
-            Chunk chunk = file.findChunk(state.announcedOffset);
-            session.setOffsets(state, state.nextOffset, chunk.getEndOffset());
-            batcher.addChunk(chunk);
-        }
-    }
-
-    private @Nullable FileState findFileState(OwnedFile file) {
-        SessionState session = sessions.get(file.getSession());
-        return session == null ? null : session.files.get(file);
-    }
-
-    private long getRemainingBytes(Session session) {
-        SessionState state = sessions.get(session);
-        return state == null ? 0 : state.remainingBytes;
-    }
-
-    private long getHorizonNanos() {
-        return context.settings.getBackingTime().toNanos() / HORIZON_DIVISOR;
+    /** Returns what the link carries within the horizon, or 0 if all of {@code session} is in memory. */
+    private long getRemoteLimitBytes(Session session) {
+        TierBytes storedBytes = session.getStoredBytes();
+        return storedBytes.localDisk() + storedBytes.remoteDisk() == 0
+                ? 0
+                : Durations.getBytesIn(horizonNanos, context.settings.getLinkBytesPerSecond());
     }
 }
