@@ -253,7 +253,10 @@ public final class StagingFlusher {
                 return decision.action();
             }
         }
-        file.getSession().getFlushableFiles().remove(file);
+        // Each file has its own local stream. If a sealed file alternated with the next one, the disk would seek.
+        if (!file.isSealed() || decision.action() == PlacementPlanner.Action.STRIPE) {
+            file.getSession().getFlushableFiles().remove(file);
+        }
         classifyFile(file);
         return decision.action();
     }
