@@ -164,7 +164,11 @@ final class PayloadReader extends ChannelInboundHandlerAdapter {
         }
         int batchBytes = 0;
         for (PendingFrame frame : pendingFrames) {
-            if (batchBytes > 0 && batchBytes + frame.header().payloadBytes() > threshold.getBatchBytes()) {
+            // Staging bounds the puts in flight, so their latency is the writer's rate.
+            boolean joins = frame.header().type() == FrameType.GET_REPLY
+                    && !isReceivingPut()
+                    && batchBytes + frame.header().payloadBytes() <= threshold.getBatchBytes();
+            if (batchBytes > 0 && !joins) {
                 break;
             }
             batchBytes += frame.header().payloadBytes();
