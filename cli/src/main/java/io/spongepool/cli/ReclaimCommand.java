@@ -1,6 +1,7 @@
 package io.spongepool.cli;
 
 import io.spongepool.client.AdminClient;
+import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.node.admin.StatusReport;
@@ -11,7 +12,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "reclaim", description = "Take lent memory back; its chunks move to disk. Undo it with 'lend auto'.")
+@Command(
+        name = "reclaim",
+        description = "Take lent memory back; its chunks move to disk or to other nodes. Undo it with 'lend auto'.")
 final class ReclaimCommand implements Callable<Integer> {
     @Mixin
     NodeConnection connection = new NodeConnection();
@@ -39,8 +42,16 @@ final class ReclaimCommand implements Callable<Integer> {
                 System.out.println("Reclaiming " + Units.formatSize(Math.max(0, before.lentBytes() - keepBytes)));
                 return 0;
             }
-            StatusReport.NodeRow after =
-                    ReleaseProgress.waitWhile(admin, this::isReclaimPending).node();
+            BlockedMoveCheck check = new BlockedMoveCheck(admin, "reclaim");
+            StatusReport.NodeRow after = ReleaseProgress.waitWhile(admin, report -> {
+                        // Otherwise the node can write the chunks to its own disks.
+                        if (report.node().reservedBytes() > keepBytes
+                                && report.getMetric(Metric.DISK_LENDABLE_BYTES) < CoreSettings.MAX_CHUNK_BYTES) {
+                            check.checkOwners(report.node().address());
+                        }
+                        return isReclaimPending(report);
+                    })
+                    .node();
             if (after.lentBytes() > keepBytes) {
                 throw new IOException("Another command ended the reclaim with " + Units.formatSize(after.lentBytes())
                         + " still lent");

@@ -6,12 +6,15 @@ import io.spongepool.core.status.Metric;
 import io.spongepool.node.admin.StatusReport;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /** Follows a reclaim or a drain until it ends. */
 final class ReleaseProgress {
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final int POLLS_PER_LINE = 10;
+
+    interface Condition {
+        boolean test(StatusReport report) throws IOException;
+    }
 
     private ReleaseProgress() {}
 
@@ -21,8 +24,7 @@ final class ReleaseProgress {
     }
 
     /** The same, while the node's report matches {@code isPending}. */
-    static StatusReport waitWhile(AdminClient admin, Predicate<StatusReport> isPending)
-            throws IOException, InterruptedException {
+    static StatusReport waitWhile(AdminClient admin, Condition isPending) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         long totalBytes = 1;
         for (long pollIndex = 0; ; pollIndex++) {

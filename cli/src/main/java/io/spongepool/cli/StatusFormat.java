@@ -83,7 +83,7 @@ final class StatusFormat {
     }
 
     private static String formatTotals(Cluster cluster) {
-        return "Cluster: %s on %s, %s, %s%s\nLent memory: %s; limit: %s; free disk: %s"
+        return "Cluster: %s on %s, %s, %s%s\nLent memory: %s; limit: %s; free disk: %s%s"
                 .formatted(
                         formatCount(cluster.nodeCount(), "node"),
                         formatCount(cluster.machineCount(), "machine"),
@@ -94,7 +94,13 @@ final class StatusFormat {
                                 : ", " + formatCount(cluster.downNodes().size(), "node") + " down",
                         formatSize(cluster.lentBytes()),
                         formatSize(cluster.lendLimitBytes()),
-                        formatSize(cluster.diskFreeBytes()));
+                        formatSize(cluster.diskFreeBytes()),
+                        cluster.reservedBytes() + cluster.reservedLimitBytes() == 0
+                                ? ""
+                                : "\nOf that, reserved memory: %s; limit: %s"
+                                        .formatted(
+                                                formatSize(cluster.reservedBytes()),
+                                                formatSize(cluster.reservedLimitBytes())));
     }
 
     private static String formatProblems(StatusReport report, int maxRowCount) {

@@ -78,6 +78,7 @@ public final class NodeCore {
         holder.finishRecovery();
         environment.localMemory().finishRestore();
         environment.localMemory().setResidentLimit(context.settings.getStagingBytes());
+        environment.reservedMemory().finishRestore();
         environment.disk().finishRestore();
         // Persists the new epoch, and drops the addresses that were not restored before they are reused.
         compactLog();
@@ -186,7 +187,7 @@ public final class NodeCore {
                 context.self,
                 holder.getLoad(),
                 holder.getReclaimer().getState(),
-                capacity.getLentBytes(),
+                capacity.getTotalLentBytes(),
                 holder.getHeldDiskBytes(),
                 sessions.stream().map(SessionStatus::storedBytes).reduce(TierBytes.ZERO, TierBytes::plus),
                 owner.getPlacementRates(),
@@ -198,7 +199,10 @@ public final class NodeCore {
                         build,
                         context.metrics.get(Metric.RECLAIM_REMAINING_BYTES),
                         context.problems.listProblems(),
-                        summarizeSessions(sessions)));
+                        summarizeSessions(sessions),
+                        new NodeSummary.ReservedUsage(
+                                capacity.getReservedMemory().getUsedBytes(),
+                                capacity.getReservedMemory().getLimitBytes())));
     }
 
     private static List<SessionStatus> summarizeSessions(List<SessionStatus> sessions) {
@@ -279,6 +283,11 @@ public final class NodeCore {
         public void setPoolLimits(long poolBytes, long dirtyBytes) {
             capacity.setLimits(poolBytes, dirtyBytes);
             holder.getReclaimer().applyLimits();
+        }
+
+        @Override
+        public void setReservedMemory(long sizeBytes, long usableBytes) {
+            capacity.getReservedMemory().setSize(sizeBytes, usableBytes);
         }
 
         @Override

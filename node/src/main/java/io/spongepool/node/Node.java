@@ -28,6 +28,7 @@ import io.spongepool.node.local.LocalSettings;
 import io.spongepool.node.logging.OperatorLog;
 import io.spongepool.node.memory.OomScore;
 import io.spongepool.node.memory.PoolLimitController;
+import io.spongepool.node.memory.ReservedMemoryLimit;
 import io.spongepool.node.metadata.CorruptLogException;
 import io.spongepool.node.metadata.LogQuarantine;
 import io.spongepool.node.os.ProcfsProcessMonitor;
@@ -117,7 +118,12 @@ final class Node {
         paths.writeFiles(stores.disks()::isAttached);
 
         PoolLimitController poolLimit = PoolLimitController.start(
-                ComponentSettings.createPoolSettings(config), admin, stores.staging(), stores.disk(), core);
+                ComponentSettings.createPoolSettings(config),
+                admin,
+                stores.staging(),
+                new ReservedMemoryLimit(config, stores.reservedMemory()),
+                stores.disk(),
+                core);
         restoreMembership(seedFile);
         followIdentityChanges();
         SelfTest selfTest = createSelfTest();
@@ -196,6 +202,7 @@ final class Node {
                         new SplittableRandom(new SecureRandom().nextLong()),
                         network,
                         stores.staging(),
+                        stores.reservedMemory(),
                         stores.disk(),
                         stores.discardableStore(),
                         stores.metadataLog(),
@@ -332,6 +339,8 @@ final class Node {
         restorers.add(this::reserveStaging);
         restorers.add(paths::restoreFiles);
         restorers.add(pidFile::restoreFile);
+        // This copy can take long, so it goes last.
+        restorers.add(stores.reservedFiles()::restoreFiles);
         return new FileKeeper(stores.memoryFiles(), stores.diskMirror(), stores.markers()::restoreMarkers, restorers);
     }
 

@@ -237,11 +237,15 @@ final class FaultInjector {
             }
             case FULL_DISK -> node.disk.full = active;
             case FAILING_DISK -> node.disk.failing = active;
-            case FULL_MEMORY -> node.localMemory.full = active;
+            case FULL_MEMORY -> {
+                node.localMemory.full = active;
+                node.reservedMemory.full = active;
+            }
             case BIT_FLIPS -> {
                 node.corruptionNanos = queue.getNanos();
                 node.disk.corruptSlots(0.2);
                 node.cleanCopies.corruptSlots(0.2);
+                node.reservedMemory.corruptSlots(0.2);
             }
             case DRAIN ->
                 node.execute(core -> {
@@ -281,10 +285,15 @@ final class FaultInjector {
         if (fault == Fault.REBOOT) {
             node.log.erase();
             node.localMemory.erase();
+            node.reservedMemory.erase();
         } else if (fault == Fault.EMPTY_DISK) {
             node.disk.erase();
+            node.reservedMemory.erase();
         } else if (fault == Fault.OLD_DISK) {
             node.disk.corruptSlots(0.7);
+        } else if (node.hardware.reservedBytes() > 0) {
+            // The operator removes, lowers or restores the setting.
+            node.reservedBytes = node.hardware.reservedBytes() * node.queue.drawElement(List.of(0, 1, 2, 2)) / 2;
         }
     }
 }

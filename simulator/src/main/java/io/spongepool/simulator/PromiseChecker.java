@@ -46,6 +46,9 @@ final class PromiseChecker {
     /** The end of each node's latest fault of any kind. */
     final Map<SimulatedNode, Long> faultEndNanos = new HashMap<>();
 
+    /** When each node's lend limit has last changed. */
+    final Map<SimulatedNode, Long> limitChangeNanos = new HashMap<>();
+
     /**
      * The end of the latest rack fault during which each owner had stripes without P8. Its tasks that started earlier may
      * get explicit errors.
@@ -123,12 +126,38 @@ final class PromiseChecker {
                 || nodes.stream().limit(owner.settings.getSeeds().size()).anyMatch(isFaulty)) {
             return List.of();
         }
-        long requiredBytes = 2L * owner.settings.getChunkBytes();
+
         return nodes.stream()
                 .filter(isFaulty.negate())
-                .filter(node -> node.disk.getAvailableBytes() >= requiredBytes
-                        && now - node.disk.getLastFreeNanos() > STALENESS_NANOS)
+                .filter(node -> hasKnownDiskSpace(node) || (node != owner && hasKnownReservedSpace(node)))
                 .toList();
+    }
+
+    private static boolean hasKnownDiskSpace(SimulatedNode node) {
+        return node.disk.getAvailableBytes() >= 2L * node.settings.getChunkBytes()
+                && node.queue.getNanos() - node.disk.getLastFreeNanos() > STALENESS_NANOS;
+    }
+
+    private boolean hasKnownReservedSpace(SimulatedNode node) {
+        long freeBytes = Math.min(
+                node.reservedBytes - node.reservedMemory.getUsedBytes(), node.lendLimitBytes - node.getLentBytes());
+        long changeNanos =
+                Math.max(node.reservedMemory.getLastFreeNanos(), limitChangeNanos.getOrDefault(node, Durations.NEVER));
+        return freeBytes >= 2L * node.settings.getChunkBytes() && node.queue.getNanos() - changeNanos > STALENESS_NANOS;
+    }
+
+    /**
+     * Returns whether {@code lender} is within its limit apart from reserved memory that has nowhere to go, and reports that.
+     * A chunk can always go to the disk of its holder or of its owner.
+     */
+    boolean isReclaimBlocked(SimulatedNode lender) {
+        return !disksNeverFill
+                && lender.getLentBytes() - lender.reservedMemory.getUsedBytes() <= lender.lendLimitBytes
+                && !hasKnownDiskSpace(lender)
+                && nodes.stream().anyMatch(node -> node != lender && !hasKnownDiskSpace(node))
+                && lender.getStatus().summary().inferDetails().problems().stream()
+                        .anyMatch(problem -> problem.title().equals(Problem.RECLAIM_BLOCKED)
+                                || problem.title().equals(Problem.RECLAIM_OVERDUE));
     }
 
     void checkRefusal(SimulatedNode owner) {
@@ -164,6 +193,13 @@ final class PromiseChecker {
                             || lender.faultyUntilNanos >= startNanos,
                     "P3: {0} has not started to evict after 2 s",
                     lender.info);
+            // A restarted lender learns its owners from their next renewals.
+            Violation.check(
+                    lender.reservedMemory.getUsedBytes() <= Math.max(limitBytes, lender.lendLimitBytes)
+                            || lender.lastMoveRequestNanos >= startNanos
+                            || lender.faultyUntilNanos >= startNanos - STALENESS_NANOS,
+                    "P3: {0} has not started to empty its reserved memory after 2 s",
+                    lender.info);
         });
     }
 
@@ -195,6 +231,7 @@ final class PromiseChecker {
             Violation.check(
                     node.faultyUntilNanos >= startNanos
                             || !(node.localMemory.containsSource(source)
+                                    || node.reservedMemory.containsSource(source)
                                     || node.cleanCopies.containsSource(source)
                                     || node.poolCopies.containsSource(source)
                                     || node.prefetchedChunks.containsSource(source)
@@ -221,6 +258,7 @@ final class PromiseChecker {
     void checkCleanup() {
         for (SimulatedNode node : nodes) {
             long usedBytes = node.localMemory.getUsedBytes()
+                    + node.reservedMemory.getUsedBytes()
                     + node.cleanCopies.getUsedBytes()
                     + node.poolCopies.getUsedBytes()
                     + node.prefetchedChunks.getUsedBytes()

@@ -29,7 +29,9 @@ public final class ScaleScenarios {
             "rolling-peak",
             "true-peak",
             "true-busy-peak",
+            "reserved-peak",
             "herd",
+            "diskless-herd",
             "fast-disk");
 
     private static final long MEGABYTE = 1_000_000L;
@@ -67,6 +69,11 @@ public final class ScaleScenarios {
             case "true-busy-peak" ->
                 createTruePeak(workerCount).withWorkers(worker -> new Worker(worker.hardware(), Job.DIRECT_READER));
             case "herd" -> createHerd(workerCount, DISK_RATE / 10, SEEK_NANOS);
+            case "reserved-peak" -> create("peak", workerCount).withWorkers(worker -> reserveMemory(worker, 25));
+            case "diskless-herd" ->
+                create("herd", workerCount)
+                        .withWorkers(worker ->
+                                new Worker(reserveMemory(worker, 100).hardware().withoutDisk(), worker.job()));
             case "fast-disk" -> createHerd(workerCount, 1700 * MEGABYTE / 8, 0);
             default -> throw new IllegalArgumentException("Unknown scenario '" + name + "'; expected one of " + NAMES);
         };
@@ -222,6 +229,22 @@ public final class ScaleScenarios {
                 createWorkers(workerCount, 500 * MEGABYTE, HEADROOM_BYTES / 100, diskRate, seekNanos),
                 getOwnerCount(workerCount),
                 index -> 800 * MEGABYTE / (index + 1));
+    }
+
+    /** Reserves {@code percent} of a scaled worker's idle memory, which the page cache and the dirty limit then lack. */
+    private static Worker reserveMemory(Worker worker, int percent) {
+        Hardware hardware = worker.hardware();
+        long bytes = (hardware.cacheBytes() + SCALED_BUFFER_BYTES - HEADROOM_BYTES / 100) * percent / 100;
+        return new Worker(
+                new Hardware(
+                        hardware.poolBytes() - bytes,
+                        hardware.dirtyBytes() - (long) (Hardware.DIRTY_RATIO * (double) bytes),
+                        hardware.cacheBytes() - bytes,
+                        hardware.diskBytes(),
+                        hardware.diskRate(),
+                        hardware.seekNanos(),
+                        bytes),
+                worker.job());
     }
 
     /** The benchmarks' buffers do not shrink with their sizes, and take this much of each worker's memory. */

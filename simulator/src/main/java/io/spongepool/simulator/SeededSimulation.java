@@ -35,6 +35,7 @@ public final class SeededSimulation {
 
     private final boolean extended;
     private boolean discards;
+    private boolean reservesMemory;
 
     private SeededSimulation(long seed, boolean extended) {
         this.extended = extended;
@@ -61,6 +62,14 @@ public final class SeededSimulation {
     public static long runWithDiscards(long seed) {
         SeededSimulation simulation = new SeededSimulation(seed, true);
         simulation.discards = true;
+        return simulation.runPhases();
+    }
+
+    /** Like {@link #runExtended}, with reserved memory on most nodes and, where disks may fill, no disk on some or all. */
+    public static long runWithReservedMemory(long seed) {
+        SeededSimulation simulation = new SeededSimulation(seed, true);
+        simulation.reservesMemory = true;
+        simulation.discards = simulation.queue.drawBoolean(0.3);
         return simulation.runPhases();
     }
 
@@ -94,6 +103,8 @@ public final class SeededSimulation {
                 extended && queue.drawBoolean(0.3) ? (int) queue.drawLogUniform(1, 16) : Integer.MAX_VALUE,
                 // No task reaches this quota, but it makes discards take effect at once.
                 discards && queue.drawBoolean(0.6) ? 1L << 50 : Long.MAX_VALUE);
+        double disklessProbability =
+                reservesMemory && !checker.disksNeverFill ? queue.drawElement(List.of(0.0, 0.5, 1.0, 1.0)) : 0;
         for (int index = 0; index < nodeCount; index++) {
             int machine = index / nodesPerMachine;
             long poolBytes = chunkBytes * (queue.drawLogUniform(1, 200) - 1);
@@ -105,6 +116,13 @@ public final class SeededSimulation {
                                     ? 100_000
                                     : queue.drawLogUniform(1, 300)),
                     chunkBytes * queue.drawLogUniform(5, 2000));
+            if (reservesMemory) {
+                hardware = hardware.withReservedMemory(
+                        queue.drawBoolean(0.8)
+                                ? chunkBytes * queue.drawLogUniform(1, checker.disksNeverFill ? 100 : 400)
+                                : 0);
+                hardware = queue.drawBoolean(disklessProbability) ? hardware.withoutDisk() : hardware;
+            }
             nodes.add(new SimulatedNode(
                     queue,
                     network,
@@ -194,17 +212,15 @@ public final class SeededSimulation {
         }
         queue.runFor(queue.drawLogUniform(100_000, Durations.SECOND));
         runFault.run();
-        boolean reclaimed = queue.runUntil(
+        queue.runUntil(
                 () -> lenders.stream().allMatch(node -> node.getLentBytes() <= node.lendLimitBytes),
                 startNanos + RECLAIM_DEADLINE_NANOS - queue.getNanos());
-        Violation.check(
-                reclaimed,
-                "P3: lent memory remains 120 s after a reclaim on {0}",
-                lenders.stream()
-                        .filter(node -> node.getLentBytes() > node.lendLimitBytes)
-                        .map(node -> node.info)
-                        .toList());
-        lenders.forEach(node -> setLendLimit(node, node.hardware.poolBytes()));
+        List<NodeInfo> lateLenders = lenders.stream()
+                .filter(node -> node.getLentBytes() > node.lendLimitBytes && !checker.isReclaimBlocked(node))
+                .map(node -> node.info)
+                .toList();
+        Violation.check(lateLenders.isEmpty(), "P3: lent memory remains 120 s after a reclaim on {0}", lateLenders);
+        lenders.forEach(node -> setLendLimit(node, node.hardware.getMemoryBytes()));
         queue.runFor(1);
     }
 
@@ -217,9 +233,10 @@ public final class SeededSimulation {
                 () -> lenders.forEach(node -> node.disk.device.setReaderCount(0)));
     }
 
-    private static void setLendLimit(SimulatedNode node, long bytes) {
+    private void setLendLimit(SimulatedNode node, long bytes) {
         node.execute(core -> {
             node.lendLimitBytes = bytes;
+            checker.limitChangeNanos.put(node, queue.getNanos());
             core.getAdminService().setLendLimit(bytes);
             PromiseChecker.expectEvictionStart(node, bytes);
         });

@@ -37,6 +37,15 @@ class SeededSimulationTest {
                         .doesNotThrowAnyException());
     }
 
+    @Test
+    void keepsPromisesWithReservedMemory() {
+        IntStream.range(0, 200)
+                .parallel()
+                .forEach(seed -> assertThatCode(() -> SeededSimulation.runWithReservedMemory(seed))
+                        .as("seed %d", seed)
+                        .doesNotThrowAnyException());
+    }
+
     /** In this seed, moves off a failed disk keep requesting sweeps for another slot size. */
     @Test
     void refusesBlockedAppendsWhileMovesLackSpace() {

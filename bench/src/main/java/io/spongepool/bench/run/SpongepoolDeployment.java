@@ -37,6 +37,9 @@ public final class SpongepoolDeployment implements Deployment {
     /** A node's JVM after its start. */
     private static final long NODE_PROCESS_BYTES = 64 << 20;
 
+    /** A node refuses {@code memory.reserved} unless its cgroup also has room for its own memory. */
+    private static final long NODE_SET_ASIDE_BYTES = 512 << 20;
+
     private final LocalCluster cluster;
     private final String clientClassPath;
     private final Testbed testbed;
@@ -81,7 +84,9 @@ public final class SpongepoolDeployment implements Deployment {
      * since the node derives buffer sizes from the total.
      */
     private static long getUsedBytes(NodeSpec node) {
-        return Math.max(0, HEADROOMS_PER_WORKER * node.headroomBytes() - node.getAvailableBytes());
+        return Math.max(
+                node.reservedBytes() > 0 ? NODE_SET_ASIDE_BYTES : 0,
+                HEADROOMS_PER_WORKER * node.headroomBytes() - node.getAvailableBytes());
     }
 
     public static void copyLogs(Testbed testbed, Path destination) throws IOException {
@@ -186,7 +191,10 @@ public final class SpongepoolDeployment implements Deployment {
         // A job's memory is admitted to the cgroup before the job uses it, and must not count as idle until then.
         boolean followsCgroup = testbed.getMemory(node).isPresent()
                 && !(testbed.scenario.tasks().isEmpty() && testbed.scenario.isOwner(node));
-        settings.put("memory.size", followsCgroup ? "auto" : String.valueOf(node.memoryBytes()));
+        settings.put("memory.size", followsCgroup ? "auto" : String.valueOf(node.memoryBytes() - node.reservedBytes()));
+        if (node.reservedBytes() > 0) {
+            settings.put("memory.reserved", String.valueOf(node.reservedBytes()));
+        }
         if (testbed.getMemory(node).isPresent()) {
             // The node's default is 1/32 of a worker's memory, of which the cgroup holds only the unused part.
             settings.put("memory.headroom", String.valueOf(node.headroomBytes() / 4));

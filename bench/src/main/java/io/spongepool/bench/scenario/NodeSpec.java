@@ -9,6 +9,7 @@ import java.util.function.ToLongFunction;
  * One worker.
  *
  * @param memoryBytes its idle memory beyond the headroom
+ * @param reservedBytes the part of that which is {@code memory.reserved}
  * @param linkRate bytes per second, or 0 for no limit
  * @param diskJobReaderCount the readers of another job on its first disk
  * @param scanRate the rate at which that job reads through the page cache, or 0 if it reads directly and without pause
@@ -19,6 +20,7 @@ public record NodeSpec(
         String group,
         int rack,
         long memoryBytes,
+        long reservedBytes,
         long headroomBytes,
         long ownTaskBytes,
         long linkRate,
@@ -70,6 +72,7 @@ public record NodeSpec(
             int rack = properties.getText(prefix + "rack", "").isEmpty()
                     ? -1
                     : properties.getCount(prefix + "rack", 0, 0, MAX_RACK_COUNT - 1);
+            int reservedPercent = properties.getCount(prefix + "reserved-percent", 0, 0, 100);
             boolean diskJob = properties.getFlag(prefix + "disk-job", false);
             int readerCount = properties.getCount(prefix + "disk-job-readers", 1, 1, 64);
             long scanRate = properties.parseValue(prefix + "disk-job-scan-rate", "0", Units::parseRate);
@@ -90,6 +93,7 @@ public record NodeSpec(
                         group,
                         rack < 0 ? nodes.size() % rackCount : rack,
                         memory.getValue(index, count),
+                        memory.getValue(index, count) * reservedPercent / 100,
                         headroom.getValue(index, count),
                         ownTaskBytes,
                         link.getValue(index, count),

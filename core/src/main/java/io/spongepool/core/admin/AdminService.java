@@ -12,6 +12,12 @@ public interface AdminService {
      */
     void setPoolLimits(long poolBytes, long dirtyBytes);
 
+    /**
+     * Lends {@code sizeBytes} of reserved memory, of which the machine can supply {@code usableBytes} now. It takes effect
+     * with the next {@link #setPoolLimits}.
+     */
+    void setReservedMemory(long sizeBytes, long usableBytes);
+
     /** Limits the unwritten bytes of chunks. Tasks' own files are exempt, since local spill files would be as dirty. */
     void setMaxUnwrittenBytes(long bytes);
 

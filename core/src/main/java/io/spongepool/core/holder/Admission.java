@@ -14,6 +14,7 @@ import io.spongepool.core.message.Priority;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.pool.DiskOutage;
 import io.spongepool.core.pool.RepairReserve;
+import io.spongepool.core.pool.ReservedMemory;
 import io.spongepool.core.pool.WriteQueue;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.core.status.Metric;
@@ -32,6 +33,7 @@ final class Admission {
     private final RepairReserve repairReserve;
     private final DiskOutage outage;
     private final WriteQueue writeQueue;
+    private final ReservedMemory reservedMemory;
     private final HeldCopyStore store;
     private final LeaseTable leases;
     private final Reclaimer reclaimer;
@@ -58,6 +60,7 @@ final class Admission {
 
         this.outage = new DiskOutage(context, capacity);
         this.writeQueue = capacity.getWriteQueue();
+        this.reservedMemory = capacity.getReservedMemory();
         // An earlier eviction would write each copy out of order.
         this.evictor = new DelayedEvictor(
                 context,
@@ -73,15 +76,21 @@ final class Admission {
 
     Load getLoad() {
         long diskFreeBytes = getDiskFreeBytes();
-        long memoryFreeBytes = getMemoryFreeBytes(diskFreeBytes);
+        long reservedFreeBytes = getReservedFreeBytes(false);
+        long memoryFreeBytes = getMemoryFreeBytes(diskFreeBytes) + reservedFreeBytes;
         boolean hasMemory = memoryFreeBytes >= context.settings.getChunkBytes();
         long burstBytes = writeQueue.getBurstBytes(hasMemory);
+        boolean hasReservedMemory = reservedFreeBytes >= context.settings.getChunkBytes();
+        if (hasReservedMemory) {
+            burstBytes = Math.max(0, burstBytes) + reservedFreeBytes;
+        }
         int congestionPercent = (int) Math.max(0, 100 - 200.0 * burstBytes / writeQueue.getMaxBurstBytes(hasMemory));
         // Memory below the write-back threshold takes no disk time from the node's own tasks.
-        boolean needsDisks = isSpaceReserved() || (capacity.isDiskBusy() && (!hasMemory || congestionPercent > 0));
+        boolean needsDisks = (isSpaceReserved() && !hasReservedMemory)
+                || (capacity.isDiskBusy() && (!hasMemory || congestionPercent > 0));
         return new Load(
                 incarnation,
-                reclaimer.getAdmissionLimitBytes(),
+                reclaimer.getTotalLimitBytes(),
                 memoryFreeBytes,
                 burstBytes,
                 isSpaceReserved() ? getReservedBytes() : diskFreeBytes,
@@ -160,7 +169,10 @@ final class Admission {
     private void admitPut(Lease lease, Put put, BiConsumer<PutResult, DiskService> respond) {
         ranking.recordPut(put.ownerId(), put.priority(), context.getRunningNanos());
         HeldCopy existing = lease.copies.get(put.sequence());
-        PutResult decision = existing == null ? decidePutResult(lease, put) : getResult(existing);
+        boolean reserved = existing == null && put.sequence() >= lease.horizon && usesReservedMemory(put);
+        PutResult decision = reserved
+                ? PutResult.STORED_IN_MEMORY
+                : existing == null ? decidePutResult(lease, put) : getResult(existing);
         if (existing != null || decision == PutResult.BUSY || decision == PutResult.FULL) {
             put.release();
             respond.accept(decision, DiskService.NONE);
@@ -168,19 +180,43 @@ final class Admission {
         }
         HeldCopy copy = new HeldCopy(lease, put.sequence(), put.data().length(), put.checksum());
         lease.copies.put(copy.sequence, copy);
+        if (reserved) {
+            store.writeReserved(copy, put.data(), () -> finishPut(copy, DiskService.NONE, respond));
+            return;
+        }
         if (put.target() == PutTarget.MEMORY_UNTIL_WRITTEN) {
             evictor.addCopy(copy);
         }
         long startNanos = context.getNanos();
         boolean backlogged = writeQueue.getBurstBytes(decision == PutResult.STORED_IN_MEMORY) <= 0;
         // Owners choose stream ids independently of each other.
-        store.write(copy, decision == PutResult.STORED_IN_MEMORY, put.ownerId() + put.streamId(), put.data(), () -> {
-            if (copy.state != HeldCopy.State.FREED) {
-                context.metrics.add(Metric.ADMITTED_BYTES_TOTAL, copy.length);
-            }
-            respond.accept(getResult(copy), context.diskTimer.finishWrite(startNanos, copy.length, backlogged));
-            reclaimer.requestProgress();
-        });
+        store.write(
+                copy,
+                decision == PutResult.STORED_IN_MEMORY,
+                put.ownerId() + put.streamId(),
+                put.data(),
+                () -> finishPut(copy, context.diskTimer.finishWrite(startNanos, copy.length, backlogged), respond));
+    }
+
+    private void finishPut(HeldCopy copy, DiskService service, BiConsumer<PutResult, DiskService> respond) {
+        if (copy.state != HeldCopy.State.FREED) {
+            context.metrics.add(Metric.ADMITTED_BYTES_TOTAL, copy.length);
+        }
+        respond.accept(getResult(copy), service);
+        reclaimer.requestProgress();
+    }
+
+    /** Reserved memory goes before the page cache. It takes a chunk for the disk tier only if the disks have no room. */
+    private boolean usesReservedMemory(Put put) {
+        int slotBytes = DiskStore.getSlotBytes(put.data().length());
+        boolean repair = put.priority() == Priority.REPAIR;
+        return getReservedFreeBytes(repair) >= slotBytes
+                && (put.target() != PutTarget.DISK || (repair ? getRepairDiskBytes() : getDiskFreeBytes()) < slotBytes);
+    }
+
+    private long getReservedFreeBytes(boolean repair) {
+        long bytes = repair ? reservedMemory.getRepairBytes() : reservedMemory.getFreeBytes();
+        return bytes > 0 && canHoldChunk() ? Math.min(bytes, reclaimer.getBytesBelowLendLimit()) : 0;
     }
 
     private PutResult decidePutResult(Lease lease, Put put) {
@@ -239,14 +275,17 @@ final class Admission {
 
     /** Returns the space that is reported in place of reserved space. Repairs may use it at once. */
     private long getReservedBytes() {
-        return Math.max(context.settings.getChunkBytes(), getRepairDiskBytes());
+        return Math.max(
+                context.settings.getChunkBytes(),
+                getRepairDiskBytes() + (reservedMemory.isWithheld() ? getReservedFreeBytes(true) : 0));
     }
 
     /** Reserved space may be left over, and an outage may end, so owners see a busy disk and refuse no append meanwhile. */
     private boolean isSpaceReserved() {
         return (capacity.isSpaceReserved()
                         || capacity.isLendableSpaceGranted()
-                        || (getDiskFreeBytes() < context.settings.getChunkBytes() && outage.isRecoveryExpected()))
+                        || (getDiskFreeBytes() < context.settings.getChunkBytes()
+                                && (outage.isRecoveryExpected() || reservedMemory.isWithheld())))
                 && canHoldChunk();
     }
 

@@ -18,7 +18,10 @@ final class HeldCopy {
     final int length;
     final int checksum;
     State state = State.WRITING;
+    /** A disk address, or the bitwise complement of an address in reserved memory. */
     long address;
+    /** The copy is in reserved memory, and on no disk. */
+    boolean reserved;
     /** The copy counts as lent memory. */
     boolean inMemory;
 
@@ -49,6 +52,10 @@ final class HeldCopy {
 
     boolean isStored() {
         return state == State.STORED || state == State.UNVERIFIED;
+    }
+
+    boolean isInDiskStore() {
+        return isStored() && !reserved;
     }
 
     boolean isInMemory() {

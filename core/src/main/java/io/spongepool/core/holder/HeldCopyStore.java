@@ -11,6 +11,7 @@ import io.spongepool.core.pool.CachedSlots;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.pool.WriteQueue;
 import io.spongepool.core.port.DiskStore;
+import io.spongepool.core.port.MemoryStore;
 import io.spongepool.core.status.Metric;
 import java.util.function.Consumer;
 
@@ -29,12 +30,14 @@ final class HeldCopyStore {
     private final Capacity capacity;
     private final CachedSlots memory;
     private final DiskStore disk;
+    private final MemoryStore reservedStore;
 
     HeldCopyStore(NodeContext context, Capacity capacity) {
         this.context = context;
         this.capacity = capacity;
         this.memory = capacity.getLentMemory();
         this.disk = context.environment.disk();
+        this.reservedStore = context.environment.reservedMemory();
     }
 
     /** Stores a new copy. When {@code onComplete} runs, it is STORED or FREED. */
@@ -46,24 +49,39 @@ final class HeldCopyStore {
                         WriteQueue.Kind.of(false, inMemory),
                         data,
                         streamId,
-                        Callback.of(
-                                address -> {
-                                    copy.address = address;
-                                    if (copy.state == HeldCopy.State.FREED) {
-                                        freeSlot(copy);
-                                    } else {
-                                        copy.state = HeldCopy.State.STORED;
-                                        context.appendRecord(copy.toRecord());
-                                        registerSlot(copy);
-                                    }
-                                    onComplete.run();
-                                },
-                                failure -> {
-                                    capacity.recordDiskFailure();
-                                    chargeCopy(copy, -1);
-                                    free(copy);
-                                    onComplete.run();
-                                }));
+                        createWriteCallback(copy, capacity::recordDiskFailure, onComplete));
+    }
+
+    /** Like {@link #write}, in reserved memory. */
+    void writeReserved(HeldCopy copy, Payload data, Runnable onComplete) {
+        copy.inMemory = true;
+        copy.reserved = true;
+        chargeCopy(copy, 1);
+        reservedStore.write(
+                data,
+                copy.getSlotBytes(),
+                createWriteCallback(copy, capacity.getReservedMemory()::recordFailure, onComplete));
+    }
+
+    private Callback<Long> createWriteCallback(HeldCopy copy, Runnable onFailure, Runnable onComplete) {
+        return Callback.of(
+                address -> {
+                    copy.address = copy.reserved ? ~address : address;
+                    if (copy.state == HeldCopy.State.FREED) {
+                        freeSlot(copy);
+                    } else {
+                        copy.state = HeldCopy.State.STORED;
+                        context.appendRecord(copy.toRecord());
+                        registerSlot(copy);
+                    }
+                    onComplete.run();
+                },
+                failure -> {
+                    onFailure.run();
+                    chargeCopy(copy, -1);
+                    free(copy);
+                    onComplete.run();
+                });
     }
 
     void read(HeldCopy copy, int offset, int length, Callback<Payload> callback) {
@@ -84,25 +102,32 @@ final class HeldCopyStore {
     }
 
     boolean isAnnounced(HeldCopy copy) {
-        return copy.isStored() && disk.isAnnounced(copy.address);
+        return copy.isInDiskStore() && disk.isAnnounced(copy.address);
+    }
+
+    boolean isInFailedDirectory(HeldCopy copy) {
+        return copy.isInDiskStore() && disk.isInFailedDirectory(copy.address);
     }
 
     /** Runs {@code waiter} once a read of {@code copy} would not wait for its announced load, which may be at once. */
     void waitForAnnouncedLoad(HeldCopy copy, Runnable waiter) {
-        if (copy.isStored()) {
+        if (copy.isInDiskStore()) {
             disk.waitForAnnouncedLoad(copy.address, waiter);
         } else {
             waiter.run();
         }
     }
 
-    /** Claims the disk slot of a replayed copy, and returns false if it no longer exists. */
+    /** Claims the slot of a replayed copy, and returns false if it no longer exists. */
     boolean restore(HeldCopy copy) {
-        if (!disk.restore(copy.address, copy.getSlotBytes())) {
+        copy.reserved = copy.address < 0;
+        if (!(copy.reserved
+                ? reservedStore.restore(~copy.address, copy.getSlotBytes())
+                : disk.restore(copy.address, copy.getSlotBytes()))) {
             return false;
         }
         copy.state = HeldCopy.State.UNVERIFIED;
-        copy.inMemory = disk.isCached(copy.address);
+        copy.inMemory = copy.reserved || disk.isCached(copy.address);
         diskSuspect = true;
         chargeCopy(copy, 1);
         registerSlot(copy);
@@ -153,7 +178,7 @@ final class HeldCopyStore {
         Callback<Payload> completion = Callback.of(
                 data -> {
                     // In a failed directory, only the page cache can have had the bytes.
-                    copy.unreadable = copy.isStored() && disk.isInFailedDirectory(copy.address);
+                    copy.unreadable = isInFailedDirectory(copy);
                     callback.onSuccess(data);
                 },
                 failure -> {
@@ -161,7 +186,9 @@ final class HeldCopyStore {
                     copy.unreadable = true;
                     callback.onFailure(failure);
                 });
-        if (copy.inMemory) {
+        if (copy.reserved) {
+            reservedStore.read(~copy.address, offset, length, completion);
+        } else if (copy.inMemory) {
             disk.readCached(copy.address, offset, length, completion);
         } else {
             disk.read(copy.address, offset, length, completion);
@@ -215,7 +242,9 @@ final class HeldCopyStore {
     }
 
     private void registerSlot(HeldCopy copy) {
-        if (copy.inMemory) {
+        if (copy.reserved) {
+            copy.lease.reservedCopies.put(copy.sequence, copy);
+        } else if (copy.inMemory) {
             memory.addSlot(copy.address, copy.getSlotBytes(), () -> markEvicted(copy));
         }
     }
@@ -223,6 +252,7 @@ final class HeldCopyStore {
     private void markEvicted(HeldCopy copy) {
         chargeCopy(copy, -1);
         copy.inMemory = false;
+        copy.reserved = false;
         chargeCopy(copy, 1);
         context.metrics.add(Metric.EVICTED_BYTES_TOTAL, copy.length);
     }
@@ -233,6 +263,11 @@ final class HeldCopyStore {
     }
 
     private void releaseSlot(HeldCopy copy, long address) {
+        if (copy.reserved) {
+            copy.lease.reservedCopies.remove(copy.sequence, copy);
+            reservedStore.free(~address, copy.getSlotBytes());
+            return;
+        }
         if (copy.evacuating) {
             disk.deferHoles(address);
         }
@@ -242,7 +277,9 @@ final class HeldCopyStore {
 
     private void chargeCopy(HeldCopy copy, int sign) {
         context.metadata.chargeHeldChunks(sign);
-        if (copy.inMemory) {
+        if (copy.reserved) {
+            capacity.getReservedMemory().chargeBytes((long) sign * copy.getSlotBytes());
+        } else if (copy.inMemory) {
             memory.chargeBytes((long) sign * copy.getSlotBytes());
         } else {
             diskBytes.add((long) sign * copy.getSlotBytes());

@@ -189,7 +189,7 @@ public final class Holder {
         List<Long> addresses = new ArrayList<>();
         for (long sequence : announcement.sequences()) {
             HeldCopy copy = leases.findCopy(announcement.ownerId(), sequence);
-            if (copy != null && copy.isStored()) {
+            if (copy != null && copy.isInDiskStore()) {
                 addresses.add(copy.address);
             }
         }
@@ -208,7 +208,7 @@ public final class Holder {
         copy.servedBytes += get.length();
         if (copy.servedBytes >= copy.length) {
             copy.servedBytes = 0;
-            if (copy.isStored() && admission.isMemoryScarce()) {
+            if (copy.isInDiskStore() && admission.isMemoryScarce()) {
                 readEvictor.addCopy(copy);
             }
         }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class Lease {
     final long ownerId;
     final NavigableMap<Long, HeldCopy> copies = new TreeMap<>();
+    /** Those of {@link #copies} that are stored in reserved memory. */
+    final NavigableMap<Long, HeldCopy> reservedCopies = new TreeMap<>();
 
     /** The copies that the owner has been asked to move. */
     final Set<HeldCopy> requestedMoves = new HashSet<>();

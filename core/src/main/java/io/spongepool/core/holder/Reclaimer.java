@@ -7,6 +7,7 @@ import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.pool.Capacity;
+import io.spongepool.core.pool.ReservedMemory;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
@@ -32,6 +33,8 @@ public final class Reclaimer {
     private final Trigger progress;
     private final ReclaimProgress reclaimProgress;
     private final Evacuator evacuator;
+    private final ReservedMemory reservedMemory;
+    private final ReservedEvacuator reservedEvacuator;
     private final DrainGrace drainGrace;
 
     private long lendLimitBytes = Long.MAX_VALUE;
@@ -58,7 +61,10 @@ public final class Reclaimer {
         this.reclaimProgress = new ReclaimProgress(context.settings);
         this.evacuator = new Evacuator(
                 context, capacity, store, leases, () -> reclaimProgress.isSlow() ? getUnreturnedBytes() : 0);
+        this.reservedMemory = capacity.getReservedMemory();
+        this.reservedEvacuator = new ReservedEvacuator(context, capacity, store, leases);
         context.problems.addSource(this::listProblems);
+        context.problems.addSource(() -> draining ? List.of() : reservedEvacuator.listProblems());
     }
 
     public void setLendLimit(long bytes) {
@@ -67,7 +73,7 @@ public final class Reclaimer {
 
     public void drain() {
         if (!draining) {
-            drainGrace.start(capacity.getLentMemory().getUsedBytes());
+            drainGrace.start(getChunkBytes());
         }
         changeLending(new LogRecord.LendingChanged(lendLimitBytes, true));
     }
@@ -77,15 +83,17 @@ public final class Reclaimer {
         if (!capacity.isPoolLimitKnown()) {
             return;
         }
-        drainGrace.update(capacity.getLentMemory().getUsedBytes());
+        reservedMemory.applyLendLimit(draining ? 0 : lendLimitBytes);
+        drainGrace.update(getChunkBytes());
         cleanCopies.shrinkTo(getRetentionLimitBytes() - capacity.getLentMemory().getUsedBytes());
         capacity.getLentMemory().setLimit(getRetentionLimitBytes());
         capacity.setSpareBytes(Math.max(0, getRetentionLimitBytes() - capacity.getLentBytes()));
         applyReadAheadLimit();
-        boolean reclaiming = getUnreturnedBytes() > 0;
+        long excessBytes = getUnreturnedBytes() + (drainGrace.isActive() ? 0 : reservedMemory.getUnreturnedBytes());
+        boolean reclaiming = excessBytes > 0;
         if (reclaiming && reclaimStartNanos == Durations.NEVER) {
             reclaimStartNanos = context.getNanos();
-            context.environment.eventLog().info("Reclaiming " + getUnreturnedBytes() + " bytes of lent memory");
+            context.environment.eventLog().info("Reclaiming " + excessBytes + " bytes of lent memory");
         } else if (!reclaiming && reclaimStartNanos != Durations.NEVER && !hasUndroppedExcess()) {
             context.environment
                     .eventLog()
@@ -98,15 +106,28 @@ public final class Reclaimer {
 
     public HolderState getState() {
         if (draining) {
-            return leases.countCopies() == 0 && capacity.getLentMemory().getUsedBytes() == 0
+            return leases.countCopies() == 0
+                            && capacity.getLentMemory().getUsedBytes() == 0
+                            && reservedMemory.getUnreturnedBytes() == 0
                     ? HolderState.DRAINED
                     : HolderState.DRAINING;
         }
         return getRemainingBytes() > 0 ? HolderState.RECLAIMING : HolderState.ACTIVE;
     }
 
+    /** Returns the limit on lent pool memory. */
     long getAdmissionLimitBytes() {
         return draining ? 0 : getMemoryLimitBytes();
+    }
+
+    /** Returns the limit on lent pool memory and reserved memory together. */
+    long getTotalLimitBytes() {
+        return getAdmissionLimitBytes() + reservedMemory.getLimitBytes();
+    }
+
+    /** Returns what all lent memory may grow by under the operator's limit. */
+    long getBytesBelowLendLimit() {
+        return Math.max(0, lendLimitBytes - capacity.getTotalLentBytes());
     }
 
     boolean isDraining() {
@@ -114,7 +135,7 @@ public final class Reclaimer {
     }
 
     void requestProgress() {
-        if (needsMoves() || reclaimProgress.isLate()) {
+        if (needsMoves() || reclaimProgress.isLate() || hasReservedExcess()) {
             progress.request();
         }
     }
@@ -131,6 +152,9 @@ public final class Reclaimer {
                 capacity.isPoolLimitKnown() ? getUnreturnedBytes() : 0,
                 context.metrics.get(Metric.REWRITTEN_BYTES_TOTAL));
         evacuator.onTick();
+        if (capacity.isPoolLimitKnown()) {
+            reservedEvacuator.onTick(!drainGrace.isActive());
+        }
     }
 
     void replay(LogRecord record) {
@@ -145,7 +169,7 @@ public final class Reclaimer {
     }
 
     void updateGauges() {
-        context.metrics.set(Metric.LEND_LIMIT_BYTES, getAdmissionLimitBytes());
+        context.metrics.set(Metric.LEND_LIMIT_BYTES, getTotalLimitBytes());
         context.metrics.set(
                 Metric.RECLAIM_REMAINING_BYTES, getRemainingBytes() + (draining ? store.diskBytes.get() : 0));
         context.metrics.set(
@@ -157,9 +181,10 @@ public final class Reclaimer {
         long elapsedSeconds = context.metrics.get(Metric.RECLAIM_ELAPSED_SECONDS);
         return getState() == HolderState.RECLAIMING && elapsedSeconds > DEADLINE_SECONDS
                 ? List.of(Problem.createCritical(
-                        "Reclaim overdue",
+                        Problem.RECLAIM_OVERDUE,
                         "The reclaim has run for " + elapsedSeconds + " s and has "
-                                + Text.formatMebibytes(getRemainingBytes()) + " left; check the disks"))
+                                + Text.formatMebibytes(getRemainingBytes())
+                                + " left; check the disks and their free space"))
                 : List.of();
     }
 
@@ -199,16 +224,26 @@ public final class Reclaimer {
         return Math.max(
                 0,
                 Math.min(
-                        lendLimitBytes,
+                        lendLimitBytes - reservedMemory.getShareOf(lendLimitBytes),
                         capacity.getPoolLimitBytes() - capacity.getLocalMemory().getUsedBytes()));
     }
 
-    /** Returns {@link #getUnreturnedBytes} and, during a reclaim, the evicted pages that are still to be dropped. */
+    /** Returns the excess of both kinds of memory and, during a reclaim, the evicted pages that are still to be dropped. */
     private long getRemainingBytes() {
         long cachedBytes = reclaimStartNanos == Durations.NEVER
                 ? 0
                 : context.environment.disk().getDroppableBytes();
-        return Math.max(0, getCachedBytes() + cachedBytes - getAdmissionLimitBytes());
+        return Math.max(0, getCachedBytes() + cachedBytes - getAdmissionLimitBytes())
+                + reservedMemory.getUnreturnedBytes();
+    }
+
+    /** Returns the lent memory without the clean copies. */
+    private long getChunkBytes() {
+        return capacity.getLentMemory().getUsedBytes() + reservedMemory.getUsedBytes();
+    }
+
+    private boolean hasReservedExcess() {
+        return capacity.isPoolLimitKnown() && reservedMemory.getExcessBytes() > 0;
     }
 
     private long getUnreturnedBytes() {
@@ -227,6 +262,10 @@ public final class Reclaimer {
     }
 
     private void requestAllMoves() {
+        if (hasReservedExcess()) {
+            leases.getLeases()
+                    .forEach(lease -> requestMoves(lease, reservedEvacuator.selectOwnerMoves(lease, MOVE_WINDOW)));
+        }
         if (needsMoves()) {
             leases.getLeases().forEach(lease -> requestMoves(lease, lease.copies.values()));
         } else if (reclaimProgress.isLate()) {

@@ -54,9 +54,7 @@ final class Scrubber {
         if (failedDirectoryCount > previousCount) {
             store.diskSuspect = true;
             // Their repair must not wait for the reads of the other directories' copies.
-            listStoredCopies()
-                    .forEach(copy ->
-                            copy.unreadable |= context.environment.disk().isInFailedDirectory(copy.address));
+            listStoredCopies().forEach(copy -> copy.unreadable |= store.isInFailedDirectory(copy));
         }
         boolean busy = updateTraffic();
         if (reading) {
@@ -134,13 +132,13 @@ final class Scrubber {
     }
 
     private void verifyCopy(HeldCopy copy, Runnable onComplete) {
-        boolean cached = context.environment.disk().isKeptInCache(copy.address);
+        boolean cached = !copy.reserved && context.environment.disk().isKeptInCache(copy.address);
         store.readVerified(
                 copy,
                 Callback.of(
                         data -> {
                             // The bytes may have come from the page cache, which the kernel can drop at any time.
-                            copy.writeBackFailed |= context.environment.disk().isInFailedDirectory(copy.address);
+                            copy.writeBackFailed |= store.isInFailedDirectory(copy);
                             data.release();
                             if (copy.writeBackFailed || !(cached || copy.deviceCopyFaulty)) {
                                 onComplete.run();

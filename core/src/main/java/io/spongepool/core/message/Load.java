@@ -5,7 +5,7 @@ package io.spongepool.core.message;
  *
  * @param incarnation changes when the holder's process restarts
  * @param lendLimitBytes the most memory that the holder lends now
- * @param memoryFreeBytes free memory for which the holder also has disk space
+ * @param memoryFreeBytes free reserved memory, and free pool memory for which the holder also has disk space
  * @param burstBytes what the holder can store without waiting for its disks; if negative, its backlog
  * @param congestionPercent 0 until half of the holder's limit on unwritten bytes is used, 100 at that limit, and more
  *     with a backlog
@@ -67,6 +67,11 @@ public record Load(
      */
     public static boolean isEndOfPeak(long forecastBytes, long freeMemoryBytes) {
         return forecastBytes > 0 && forecastBytes / 3 <= freeMemoryBytes;
+    }
+
+    /** Returns the room in any tier. Reserved memory needs no disk space. */
+    public long getFreeBytes() {
+        return Math.max(diskFreeBytes, memoryFreeBytes);
     }
 
     public long getForecastBytes() {

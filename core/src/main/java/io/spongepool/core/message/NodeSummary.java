@@ -38,9 +38,28 @@ public record NodeSummary(
      * @param largestSessions in descending order of size, with truncated task names
      */
     public record Details(
-            Build build, long reclaimRemainingBytes, List<Problem> problems, List<SessionStatus> largestSessions) {
+            Build build,
+            long reclaimRemainingBytes,
+            List<Problem> problems,
+            List<SessionStatus> largestSessions,
+            ReservedUsage reserved) {
         /** More than the tasks that a worker runs at once. */
         public static final int MAX_SESSION_COUNT = 32;
+
+        /** Creates the details of a node without reserved memory. */
+        public Details(
+                Build build, long reclaimRemainingBytes, List<Problem> problems, List<SessionStatus> largestSessions) {
+            this(build, reclaimRemainingBytes, problems, largestSessions, ReservedUsage.NONE);
+        }
+    }
+
+    /** The parts of a node's lent memory, and of the limit on it, that are reserved memory. */
+    public record ReservedUsage(long usedBytes, long limitBytes) {
+        public static final ReservedUsage NONE = new ReservedUsage(0, 0);
+
+        public long getFreeBytes() {
+            return Math.max(0, limitBytes - usedBytes);
+        }
     }
 
     /** Returns the details, which are empty for an unsupported node. */

@@ -29,6 +29,7 @@ public final class Capacity {
     private final CachedSlots localMemory;
     private final CachedSlots lentMemory;
     private final ByteCounter cleanCopyBytes = new ByteCounter("clean copies");
+    private final ReservedMemory reservedMemory;
     private final ReleaseBudget budget;
     private final WriteQueue writeQueue;
     private final List<Consumer<Set<Long>>> writeBackFailureListeners = new ArrayList<>();
@@ -45,6 +46,7 @@ public final class Capacity {
         disk = context.environment.disk();
         localMemory = new CachedSlots(context.environment.scheduler(), disk, "local memory");
         lentMemory = new CachedSlots(context.environment.scheduler(), disk, "lent memory");
+        reservedMemory = new ReservedMemory(context);
         budget = new ReleaseBudget(context.settings, disk);
         writeQueue = new WriteQueue(context.environment.scheduler(), disk, budget);
         disk.setListener(new DiskStore.Listener() {
@@ -73,7 +75,16 @@ public final class Capacity {
         return cleanCopyBytes;
     }
 
-    /** Returns the memory of other nodes' chunks and clean copies. */
+    public ReservedMemory getReservedMemory() {
+        return reservedMemory;
+    }
+
+    /** Returns {@link #getLentBytes} and the chunks in reserved memory. */
+    public long getTotalLentBytes() {
+        return getLentBytes() + reservedMemory.getUsedBytes();
+    }
+
+    /** Returns the pool memory of other nodes' chunks and clean copies. */
     public long getLentBytes() {
         return lentMemory.getUsedBytes() + cleanCopyBytes.get();
     }
@@ -264,10 +275,16 @@ public final class Capacity {
         context.metrics.set(Metric.READ_AHEAD_BYTES, disk.getReadAheadBytes());
         context.metrics.set(Metric.POOL_LIMIT_BYTES, poolLimitBytes);
         context.metrics.set(Metric.LOCAL_MEMORY_BYTES, localMemory.getUsedBytes());
-        context.metrics.set(Metric.LENT_BYTES, getLentBytes());
+        context.metrics.set(Metric.LENT_BYTES, getTotalLentBytes());
+        context.metrics.set(Metric.RESERVED_MEMORY_BYTES, reservedMemory.getUsedBytes());
+        context.metrics.set(Metric.RESERVED_MEMORY_LIMIT_BYTES, reservedMemory.getLimitBytes());
         context.metrics.set(Metric.CLEAN_COPY_BYTES, cleanCopyBytes.get());
         context.metrics.set(
-                Metric.LENT_RESIDENT_BYTES, getLentBytes() + disk.getUndroppedBytes() + disk.getFreedLentBytes());
+                Metric.LENT_RESIDENT_BYTES,
+                getLentBytes()
+                        + reservedMemory.getUnreleasedBytes()
+                        + disk.getUndroppedBytes()
+                        + disk.getFreedLentBytes());
         context.metrics.set(Metric.DISK_AVAILABLE_BYTES, getDiskFreeBytes());
         context.metrics.set(Metric.DISK_LENDABLE_BYTES, getLendableDiskBytes());
         context.metrics.set(Metric.DISK_WRITE_BYTES_PER_SECOND, disk.getWriteBytesPerSecond());

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Withholds disk space from new chunks for the pending repairs of this node and of other owners. Appends wait for that
+ * Withholds disk space, and then reserved memory, from new chunks for the pending repairs of this node and of other owners. Appends wait for that
  * space and are not refused, so the reserve shrinks whenever it has taken the last space for {@link #MAX_BLOCKING_NANOS}.
  */
 public final class RepairReserve {
@@ -70,6 +70,7 @@ public final class RepairReserve {
     private void updateReserve() {
         long now = context.getRunningNanos();
         long chunkBytes = context.settings.getChunkBytes();
+        ReservedMemory memory = capacity.getReservedMemory();
         long freeBytes = capacity.getRepairDiskBytes();
         long lendableBytes = getLendableBytes();
         long requestedBytes =
@@ -80,7 +81,7 @@ public final class RepairReserve {
         } else if (blocking && now - blockingStartNanos >= MAX_BLOCKING_NANOS) {
             // A repair that advances yields one staging's worth of chunks. A stalled one yields all of its space.
             limitBytes = pendingBytes < pendingBytesAtBlockingStart
-                    ? Math.max(0, freeBytes - context.settings.getStagingBytes())
+                    ? Math.max(0, freeBytes + memory.getRepairBytes() - context.settings.getStagingBytes())
                     : 0;
         }
         // Local chunks take the lendable part of the free space first, so a request withholds the other part too.
@@ -88,10 +89,13 @@ public final class RepairReserve {
                 requestedBytes > 0 && lendableBytes >= chunkBytes ? requestedBytes + freeBytes - lendableBytes : 0;
         long reserveBytes = Math.min(limitBytes, localBytes + remoteBytes);
         capacity.setRepairReserve(reserveBytes);
+        memory.setRepairReserve(Math.min(
+                Math.max(0, limitBytes - Math.min(freeBytes, reserveBytes)),
+                Math.max(0, requestedBytes - lendableBytes)));
         if (!blocking) {
             blockingStartNanos = now;
             pendingBytesAtBlockingStart = pendingBytes;
         }
-        blocking = freeBytes >= chunkBytes && freeBytes - reserveBytes < chunkBytes;
+        blocking = (freeBytes >= chunkBytes || memory.isWithheld()) && freeBytes - reserveBytes < chunkBytes;
     }
 }

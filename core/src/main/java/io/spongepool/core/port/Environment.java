@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
  * Everything outside the state machines.
  *
  * @param localMemory staging
+ * @param reservedMemory other nodes' chunks that are on no disk, in slots of {@link DiskStore#getSlotBytes}
  * @param cleanCopies copies of chunks that are on their owners' disks
  *
  */
@@ -14,6 +15,7 @@ public record Environment(
         RandomGenerator random,
         Network network,
         MemoryStore localMemory,
+        MemoryStore reservedMemory,
 
         DiskStore disk,
         DiscardableStore cleanCopies,

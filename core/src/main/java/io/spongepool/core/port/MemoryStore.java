@@ -4,9 +4,9 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Payload;
 
-/** Staging: slots in memory that outlive the process. The caller enforces the limit on allocated bytes. */
+/** Slots in memory that outlive the process, for staging and reserved memory. The caller enforces the limit on allocated bytes. */
 public interface MemoryStore extends ChunkStore {
-    /** Returns the capacity of the smallest slot for {@code length} bytes: a power of two from 4 KiB. */
+    /** Returns the capacity of the smallest staging slot for {@code length} bytes: a power of two from 4 KiB. */
     static int getSlotBytes(int length) {
         return Math.max(CoreSettings.MIN_CHUNK_BYTES, Integer.highestOneBit(Math.max(1, length - 1)) << 1);
     }

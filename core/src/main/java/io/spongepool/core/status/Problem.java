@@ -11,6 +11,8 @@ public record Problem(boolean critical, String title, String message) {
     public static final String READ_FAILED = "Read failed";
     public static final String DATA_LOST = "Data lost";
     public static final String TASK_STALLED = "Task stalled";
+    public static final String RECLAIM_BLOCKED = "Reclaim blocked";
+    public static final String RECLAIM_OVERDUE = "Reclaim overdue";
     public static final String RACK_LOSS_NOT_COVERED = "Rack loss not covered";
 
     private static final int MAX_MESSAGE_LENGTH = 600;

@@ -23,8 +23,10 @@ public final class PoolSpace {
             try (AdminClient admin = AdminClient.open(storage.socket)) {
                 StatusReport report = StatusReport.fromJson(admin.getStatus());
                 StatusReport.Cluster cluster = report.cluster();
-                // Each chunk in memory has disk space reserved, so the disks are the limit.
-                freeBytes = cluster == null ? report.node().diskFreeBytes() : cluster.diskFreeBytes();
+                // Each chunk in the pool also takes disk space, so only reserved memory adds to the disks.
+                freeBytes = cluster == null
+                        ? report.node().diskFreeBytes()
+                        : cluster.diskFreeBytes() + Math.max(0, cluster.reservedLimitBytes() - cluster.reservedBytes());
             } catch (IOException e) {
                 freeBytes = 0;
             }

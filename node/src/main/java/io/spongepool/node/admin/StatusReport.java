@@ -74,6 +74,7 @@ public record StatusReport(
     /**
      * One node. {@code storedBytes} and {@code writeBytesPerSecond} describe its own sessions. {@code version} and
      * {@code commit} are empty for release 0.1.0. In a cluster, the nodes of one machine have one {@code machineId}.
+     * {@code reservedBytes} and {@code reservedLimitBytes} are parts of the lent memory and of its limit.
      */
     public record NodeRow(
             String address,
@@ -82,6 +83,8 @@ public record StatusReport(
             HolderState state,
             long lentBytes,
             long lendLimitBytes,
+            long reservedBytes,
+            long reservedLimitBytes,
             long heldDiskBytes,
             long diskFreeBytes,
             TierBytes storedBytes,
@@ -112,10 +115,14 @@ public record StatusReport(
                     summary.node().rack(),
                     summary.state(),
                     summary.lentBytes(),
-                    // Each chunk in lent memory also takes disk space.
+                    // Each chunk in lent pool memory also takes disk space.
                     Math.min(
                             summary.load().lendLimitBytes(),
-                            summary.lentBytes() + summary.load().diskFreeBytes()),
+                            summary.lentBytes()
+                                    + summary.load().diskFreeBytes()
+                                    + details.reserved().getFreeBytes()),
+                    details.reserved().usedBytes(),
+                    details.reserved().limitBytes(),
                     summary.heldDiskBytes(),
                     summary.load().diskFreeBytes(),
                     summary.storedBytes(),
@@ -175,6 +182,8 @@ public record StatusReport(
             long degradedStripeCount,
             long lentBytes,
             long lendLimitBytes,
+            long reservedBytes,
+            long reservedLimitBytes,
             long diskFreeBytes,
             TierBytes storedBytes,
             TierBytes writeBytesPerSecond,
@@ -202,6 +211,8 @@ public record StatusReport(
                     computeSum(nodes, NodeRow::degradedStripeCount),
                     computeSum(nodes, NodeRow::lentBytes),
                     computeSum(nodes, NodeRow::lendLimitBytes),
+                    computeSum(nodes, NodeRow::reservedBytes),
+                    computeSum(nodes, NodeRow::reservedLimitBytes),
                     computeSum(nodes, NodeRow::diskFreeBytes),
                     TierBytes.from(
                             tier -> computeSum(nodes, node -> node.storedBytes().get(tier))),

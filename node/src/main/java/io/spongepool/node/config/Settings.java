@@ -77,7 +77,7 @@ public final class Settings {
             "memory.directory",
             "/dev/shm/spongepool",
             PATH,
-            "A directory on tmpfs for staging and the metadata log. It must survive a restart of the node.");
+            "A directory on tmpfs for staging, the metadata log and reserved memory. It must survive a restart of the node.");
     public static final Setting<Path> MIRROR_DIRECTORY = defineSetting(
             "mirror.directory",
             AUTO,
@@ -93,6 +93,11 @@ public final class Settings {
             AUTO,
             SIZE,
             "The cap on the pool, which holds local and lent chunks. The pool also follows the available memory of the machine and the cgroup; with `auto` that is its only limit.");
+    public static final Setting<Long> MEMORY_RESERVED = defineSetting(
+            "memory.reserved",
+            "0",
+            createSizeParser(0, 2L << 40),
+            "[Memory that you have set aside](memory.md#reserved-memory) for other nodes' chunks, in addition to the pool. It is on the tmpfs of `memory.directory`, needs no disk, and cannot be taken back by the kernel.");
     public static final Setting<Long> MEMORY_HEADROOM = defineSetting(
             "memory.headroom",
             AUTO,
@@ -129,7 +134,7 @@ public final class Settings {
             "disk.directories",
             "/var/lib/spongepool",
             createListParser(PATH, 64),
-            "Up to 64 directories, one for each disk, separated by commas. They hold all chunks; those in memory are the page cache of their files. Leave the value empty on a node without disks, which then holds no chunks and spills only to other nodes.");
+            "Up to 64 directories, one for each disk, separated by commas. They hold all chunks outside reserved memory; those in the pool are the page cache of their files. Leave the value empty on a node without disks, which then spills only to other nodes, and holds their chunks only in `memory.reserved`.");
     public static final Setting<Long> DISK_SIZE = defineSetting(
             "disk.size",
             AUTO,

@@ -30,6 +30,8 @@ public final class PoolLimitController implements AutoCloseable {
     private final PoolLimitPolicy policy;
     private final AdminService admin;
     private final MemoryStore staging;
+    private final long stagingBytes;
+    private final ReservedMemoryLimit reserved;
     private final ChunkFileStore disk;
     private final Executor core;
     private final Thread thread = new Thread(this::runSamplingLoop, "pool-limit");
@@ -40,20 +42,32 @@ public final class PoolLimitController implements AutoCloseable {
     private volatile boolean closed;
 
     private PoolLimitController(
-            PoolSettings settings, AdminService admin, MemoryStore staging, ChunkFileStore disk, Executor core)
+            PoolSettings settings,
+            AdminService admin,
+            MemoryStore staging,
+            ReservedMemoryLimit reserved,
+            ChunkFileStore disk,
+            Executor core)
             throws IOException {
         this.policy = new PoolLimitPolicy(settings);
         this.admin = admin;
         this.staging = staging;
+        this.stagingBytes = settings.stagingBytes();
+        this.reserved = reserved;
         this.disk = disk;
         this.core = core;
     }
 
     /** Sets the first limit and starts sampling. {@code getResidentBytes} must be thread-safe. */
     public static PoolLimitController start(
-            PoolSettings settings, AdminService admin, MemoryStore staging, ChunkFileStore disk, Executor core)
+            PoolSettings settings,
+            AdminService admin,
+            MemoryStore staging,
+            ReservedMemoryLimit reserved,
+            ChunkFileStore disk,
+            Executor core)
             throws IOException {
-        PoolLimitController controller = new PoolLimitController(settings, admin, staging, disk, core);
+        PoolLimitController controller = new PoolLimitController(settings, admin, staging, reserved, disk, core);
         controller.updateLimit();
         controller.thread.setDaemon(true);
         controller.thread.start();
@@ -101,11 +115,15 @@ public final class PoolLimitController implements AutoCloseable {
     private void waitForNextSample() {
         long startNanos = System.nanoTime();
         do {
-            LockSupport.parkNanos(disk.hasSlots() ? ACTIVE_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS);
+            LockSupport.parkNanos(hasChunks() ? ACTIVE_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS);
         } while (!closed
                 && !reservationAdded.getAndSet(false)
-                && !disk.hasSlots()
+                && !hasChunks()
                 && System.nanoTime() - startNanos < IDLE_SAMPLE_INTERVAL_NANOS);
+    }
+
+    private boolean hasChunks() {
+        return disk.hasSlots() || reserved.getResidentBytes() > 0;
     }
 
     private void updateLimit() throws IOException {
@@ -113,19 +131,24 @@ public final class PoolLimitController implements AutoCloseable {
             discoveryNanos = System.nanoTime();
             systemMemory = new SystemMemory(PROC_DIRECTORY);
         }
+        long reservedResidentBytes = reserved.getResidentBytes();
         List<MemoryDomain> domains = systemMemory.readDomains();
         long availableBytes = Math.max(
                 0,
                 domains.stream().mapToLong(MemoryDomain::availableBytes).min().orElseThrow());
         long dirtyBytes = systemMemory.readThrottleThresholdBytes(availableBytes);
         boolean kernelWaits = !systemMemory.hasMultiGenerationLru();
+        long usableReservedBytes = reserved.readUsableBytes(
+                reservedResidentBytes, policy.computeSurplusBytes(domains), stagingBytes - staging.getResidentBytes());
         long limitBytes;
         synchronized (policy) {
+            policy.setUnusedReservedBytes(Math.max(0, usableReservedBytes - reservedResidentBytes));
             limitBytes = policy.updateLimit(domains, staging.getResidentBytes(), System.nanoTime());
         }
         core.execute(() -> {
             admin.setMaxUnwrittenBytes(
                     PoolLimitPolicy.computeMaxUnwrittenBytes(domains.get(0).totalBytes(), kernelWaits));
+            admin.setReservedMemory(reserved.getSizeBytes(), usableReservedBytes);
             admin.setPoolLimits(limitBytes, dirtyBytes);
         });
     }

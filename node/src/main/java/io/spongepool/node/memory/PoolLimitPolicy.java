@@ -23,6 +23,7 @@ final class PoolLimitPolicy {
     private final PoolSettings settings;
     private final Map<String, Reservation> reservations = new LinkedHashMap<>();
     private long limitBytes;
+    private long unusedReservedBytes;
     private boolean raisePending;
     private long raiseStartNanos;
     private long raiseLimitBytes;
@@ -57,16 +58,26 @@ final class PoolLimitPolicy {
         reservations.remove(containerId);
     }
 
-    /** Returns the new limit. {@code residentBytes} is what staging occupies. The pool counts as available memory. */
-    long updateLimit(List<MemoryDomain> domains, long residentBytes, long nowNanos) {
-        reservations.values().removeIf(reservation -> nowNanos - reservation.expiryNanos() >= 0);
-        long reservedBytes =
-                reservations.values().stream().mapToLong(Reservation::bytes).sum();
-        long surplusBytes = domains.stream()
+    /** Returns the available memory above the headroom, in the tightest of {@code domains}. The pool counts as available. */
+    long computeSurplusBytes(List<MemoryDomain> domains) {
+        return domains.stream()
                 .mapToLong(domain -> domain.availableBytes()
                         - Math.min(domain.totalBytes(), settings.getHeadroomBytes(domain.totalBytes())))
                 .min()
                 .orElseThrow();
+    }
+
+    /** Sets the part of {@code memory.reserved} that has no pages yet, and so still shows as available. */
+    void setUnusedReservedBytes(long bytes) {
+        unusedReservedBytes = bytes;
+    }
+
+    /** Returns the new limit. {@code residentBytes} is what staging occupies. */
+    long updateLimit(List<MemoryDomain> domains, long residentBytes, long nowNanos) {
+        reservations.values().removeIf(reservation -> nowNanos - reservation.expiryNanos() >= 0);
+        long reservedBytes =
+                reservations.values().stream().mapToLong(Reservation::bytes).sum();
+        long surplusBytes = computeSurplusBytes(domains) - unusedReservedBytes;
         // The mirror of staging grows into the headroom, until the next sample shows it.
         long unusedStagingBytes = settings.stagingBytes() - residentBytes;
         long spareBytes = Math.max(0, surplusBytes - reservedBytes - unusedStagingBytes);

@@ -28,7 +28,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The node's storage: the disks, discardable memory, the metadata log and staging. */
+/** The node's storage: the disks, discardable memory, the metadata log, staging and reserved memory. */
 public record NodeStores(
         MountRecord mounts,
         WriteBackMarkers markers,
@@ -38,6 +38,8 @@ public record NodeStores(
         MemoryDirectory memoryFiles,
         MappedMetadataLog metadataLog,
         MappedMemoryStore staging,
+        MemoryDirectory reservedFiles,
+        MappedMemoryStore reservedMemory,
         DiskMirrorKeeper diskMirror) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStores.class);
 
@@ -69,6 +71,9 @@ public record NodeStores(
                 new MirrorDirectory(mirror.path(), mirror.sharesTmpfs() ? config.getStagingBytes() : 0));
         MappedMetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
         MappedMemoryStore staging = MappedMemoryStore.openLocal(memoryFiles, runtime.workers(), core);
+        // Parity protects its chunks. It opens whatever the setting, since an earlier process may have left some.
+        MemoryDirectory reservedFiles = new MemoryDirectory(memoryDirectory, List::of);
+        MappedMemoryStore reservedMemory = MappedMemoryStore.openReserved(reservedFiles, runtime.workers(), core);
         memoryFiles.deleteUnusedMirrors();
         logMirrorLocation(mirror);
         DiskMirrorKeeper diskMirror = new DiskMirrorKeeper(
@@ -83,7 +88,17 @@ public record NodeStores(
                 mirror.sharesTmpfs(),
                 runtime.allocator());
         return new NodeStores(
-                mounts, markers, disks, disk, discardableStore, memoryFiles, metadataLog, staging, diskMirror);
+                mounts,
+                markers,
+                disks,
+                disk,
+                discardableStore,
+                memoryFiles,
+                metadataLog,
+                staging,
+                reservedFiles,
+                reservedMemory,
+                diskMirror);
     }
 
     private static void logMirrorLocation(MirrorLocation mirror) {

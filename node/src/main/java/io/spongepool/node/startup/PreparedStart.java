@@ -6,6 +6,7 @@ import io.spongepool.node.config.MirrorLocation;
 import io.spongepool.node.config.NodeConfig;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.identity.TlsRecord;
+import io.spongepool.node.memory.ReservedMemoryLimit;
 import io.spongepool.node.metadata.LogSummary;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.recovery.LogLocator;
@@ -39,6 +40,7 @@ public record PreparedStart(
         Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
         MemoryDirectoryAccess.claimDirectory(memoryDirectory);
         NativeLibraries.prepareLoading(config);
+        ReservedMemoryLimit.checkSize(config, ComponentSettings.createPoolSettings(config));
         FileModes.setPrivateUmask();
         MemoryDirectoryAccess.restoreMode(memoryDirectory);
         DirectoryLock lock = resources.registerResource(new DirectoryLock(memoryDirectory));

@@ -90,8 +90,9 @@ public final class StartupChecks {
                 directories.stream().filter(StartupChecks::isWritable).toList();
         if (directories.isEmpty()) {
             LOG.warn(
-                    "{} is empty, so this node keeps no chunks and its tasks spill only to other nodes",
-                    Settings.DISK_DIRECTORIES);
+                    "{} is empty, so this node keeps no chunks outside {}, and its tasks spill only to other nodes",
+                    Settings.DISK_DIRECTORIES,
+                    Settings.MEMORY_RESERVED);
         } else if (!restart
                 && writableDirectories.isEmpty()
                 && directories.stream().noneMatch(DirectoryLock::hasLockFile)) {

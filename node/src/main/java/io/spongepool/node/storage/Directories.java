@@ -7,6 +7,7 @@ import io.spongepool.node.os.ProcessUsers;
 import io.spongepool.node.os.SymbolicLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -74,6 +75,13 @@ public final class Directories {
                     + ", and any user may create files in " + parent
                     + "; choose another directory, or remove that one if it is unused");
         }
+    }
+
+    /** Returns the file store of {@code directory}. It still answers after the removal of a directory that is no mount point. */
+    public static FileStore findLastingFileStore(Path directory) throws IOException {
+        FileStore store = Files.getFileStore(directory);
+        FileStore parentStore = Files.getFileStore(directory.resolve("..").toRealPath());
+        return parentStore.equals(store) ? parentStore : store;
     }
 
     public static Path findExistingAncestor(Path path) {

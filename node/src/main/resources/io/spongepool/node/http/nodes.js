@@ -79,6 +79,9 @@ function createFacts(node) {
     Object.assign(facts, {
       Version: formatVersion(node),
       "Lent memory": `${formatSize(node.lentBytes)}; the limit is ${formatSize(node.lendLimitBytes)}`,
+      ...(node.reservedBytes + node.reservedLimitBytes > 0 && {
+        "Of that, reserved": `${formatSize(node.reservedBytes)}; the limit is ${formatSize(node.reservedLimitBytes)}`,
+      }),
       Disk: `${formatSize(node.heldDiskBytes)} held for others; ${formatSize(node.diskFreeBytes)} free`,
       "Own tasks": `${formatSize(sumTiers(node.storedBytes))} in ${formatCount(node.sessionCount, "session")}`,
     });

@@ -30,6 +30,13 @@ class PoolLimitPolicyTest {
     }
 
     @Test
+    void leavesUnusedReservedMemory() {
+        policy.setUnusedReservedBytes(8 * GIB);
+
+        assertThat(updateLimit(24, 0, 0)).isEqualTo(13);
+    }
+
+    @Test
     void followsTightestDomainWithItsOwnHeadroom() {
         List<MemoryDomain> domains = List.of(new MemoryDomain(64 * GIB, 60 * GIB), new MemoryDomain(8 * GIB, 6 * GIB));
 

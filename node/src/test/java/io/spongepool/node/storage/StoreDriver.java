@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,6 +43,9 @@ public final class StoreDriver implements AutoCloseable {
     private final List<Throwable> coreErrors = new CopyOnWriteArrayList<>();
     public final CoreExecutor core = new CoreExecutor(coreErrors::add);
     private long nextSeed;
+
+    /** The capacity of the slot of a memory store for each length. */
+    public IntUnaryOperator memorySlotSize = MemoryStore::getSlotBytes;
 
     public static byte[] createBytes(int length, long seed) {
         byte[] bytes = new byte[length];
@@ -70,12 +74,15 @@ public final class StoreDriver implements AutoCloseable {
     public CompletableFuture<Chunk> startWrite(ChunkStore store, int length, long streamId) {
         long seed = nextSeed++;
         Payload data = createPayload(createBytes(length, seed));
-        return this.<Long>startCall(callback -> writePayload(store, data, streamId, callback))
-                .thenApply(address -> new Chunk(
-                        address,
-                        length,
-                        store instanceof DiskStore ? DiskStore.getSlotBytes(length) : MemoryStore.getSlotBytes(length),
-                        seed));
+        int capacity = store instanceof DiskStore ? DiskStore.getSlotBytes(length) : memorySlotSize.applyAsInt(length);
+        return this.<Long>startCall(callback -> {
+                    if (store instanceof MemoryStore memory) {
+                        memory.write(data, capacity, callback);
+                    } else {
+                        writePayload(store, data, streamId, callback);
+                    }
+                })
+                .thenApply(address -> new Chunk(address, length, capacity, seed));
     }
 
     static void writePayload(ChunkStore store, Payload data, long streamId, Callback<Long> callback) {

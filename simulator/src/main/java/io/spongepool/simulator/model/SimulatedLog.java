@@ -94,7 +94,7 @@ public final class SimulatedLog implements MetadataLog {
         } else if (record instanceof LogRecord.StripeCommitted stripe) {
             FileKey key = new FileKey(stripe.sessionNumber(), stripe.fileId());
             stripe.listStripes().forEach(members -> commitChunks(key, members, true));
-        } else if (record instanceof LogRecord.CopyStored stored && !compacting) {
+        } else if (record instanceof LogRecord.CopyStored stored && stored.address() >= 0 && !compacting) {
             node.getDiskStore().markHeld(stored.address());
         } else if (record instanceof LogRecord.FileDeleted deleted) {
             removeFile(new FileKey(deleted.sessionNumber(), deleted.fileId()));

@@ -26,11 +26,26 @@ public final class SimulatedNode implements EventLog {
      * A node's memory and disk.
      *
      * @param cacheBytes the page cache above which the kernel reclaims pages
+     * @param diskBytes {@link #NO_DISK} for a node without disk directories
+     * @param reservedBytes the initial {@code memory.reserved}
      */
     public record Hardware(
-            long poolBytes, long dirtyBytes, long cacheBytes, long diskBytes, long diskRate, long seekNanos) {
+            long poolBytes,
+            long dirtyBytes,
+            long cacheBytes,
+            long diskBytes,
+            long diskRate,
+            long seekNanos,
+            long reservedBytes) {
+        public static final long NO_DISK = -1;
         /** A kernel with default settings throttles writers at this share of the available memory. */
         public static final double DIRTY_RATIO = 0.15;
+
+        /** A node without reserved memory. */
+        public Hardware(
+                long poolBytes, long dirtyBytes, long cacheBytes, long diskBytes, long diskRate, long seekNanos) {
+            this(poolBytes, dirtyBytes, cacheBytes, diskBytes, diskRate, seekNanos, 0);
+        }
 
         /** A node whose disk does not seek, and whose kernel reclaims pages only in a fault. */
         public Hardware(long poolBytes, long dirtyBytes, long diskBytes, long diskRate) {
@@ -40,6 +55,19 @@ public final class SimulatedNode implements EventLog {
         /** A node whose kernel lets the whole pool be dirty. */
         public Hardware(long poolBytes, long diskBytes, long diskRate) {
             this(poolBytes, poolBytes, diskBytes, diskRate);
+        }
+
+        public Hardware withReservedMemory(long bytes) {
+            return new Hardware(poolBytes, dirtyBytes, cacheBytes, diskBytes, diskRate, seekNanos, bytes);
+        }
+
+        public Hardware withoutDisk() {
+            return new Hardware(poolBytes, dirtyBytes, cacheBytes, NO_DISK, diskRate, seekNanos, reservedBytes);
+        }
+
+        /** Returns the pool and the reserved memory together. */
+        public long getMemoryBytes() {
+            return poolBytes + reservedBytes;
         }
     }
 
@@ -57,6 +85,7 @@ public final class SimulatedNode implements EventLog {
     public final Hardware hardware;
     public final SimulatedMemory localMemory;
 
+    public final SimulatedMemory reservedMemory = new SimulatedMemory(this, 0);
     public final SimulatedDisk disk;
     public final SimulatedCleanCopies cleanCopies = new SimulatedCleanCopies(this);
 
@@ -77,12 +106,17 @@ public final class SimulatedNode implements EventLog {
     /** The limit that the operator has set last. */
     public long lendLimitBytes;
 
+    /** The setting {@code memory.reserved}. It takes effect at the next start. */
+    public long reservedBytes;
+
     public boolean sendingBlocked;
     public boolean receivingBlocked;
     public long extraLatencyNanos;
     /** When this node last started to evict a chunk. */
     public long lastEvictionNanos = Durations.NEVER;
 
+    /** When this node last asked an owner to move chunks. */
+    public long lastMoveRequestNanos = Durations.NEVER;
     /** Until when this node's own failure permits errors in its tasks. */
     public long dataLossAllowedUntilNanos = Durations.NEVER;
     /** Until when any fault affects this node. */
@@ -124,7 +158,8 @@ public final class SimulatedNode implements EventLog {
         this.settings = settings;
         this.hardware = hardware;
         this.localMemory = new SimulatedMemory(this, settings.getStagingBytes());
-        this.lendLimitBytes = hardware.poolBytes();
+        this.lendLimitBytes = hardware.getMemoryBytes();
+        this.reservedBytes = hardware.reservedBytes();
         this.disk = new SimulatedDisk(this);
         this.log = new SimulatedLog(this);
         this.egress = new RateQueue(queue, settings.getLinkBytesPerSecond());
@@ -136,8 +171,12 @@ public final class SimulatedNode implements EventLog {
     public void start() {
         process = new SimulatedProcess(this);
         audit.onRestart();
-        ChunkFileStore store =
-                new ChunkFileStore(List.of(disk), createDiskSettings(), process, queue.random.split(), this);
+        ChunkFileStore store = new ChunkFileStore(
+                hardware.diskBytes() == Hardware.NO_DISK ? List.of() : List.of(disk),
+                createDiskSettings(),
+                process,
+                queue.random.split(),
+                this);
         store.setDiscardableStore(poolCopies);
         diskStore = new AuditedDiskStore(this, store);
         core = new NodeCore(
@@ -148,6 +187,7 @@ public final class SimulatedNode implements EventLog {
                         queue.random.split(),
                         new NetworkPort(),
                         localMemory,
+                        reservedMemory,
                         diskStore,
                         cleanCopies,
                         log,
@@ -159,6 +199,8 @@ public final class SimulatedNode implements EventLog {
         core.setPrefetchStore(new SimulatedPrefetchStore(prefetchedChunks));
         core.start();
         taskDirectory.onNodeStart(core.getGrantService());
+        reservedMemory.allowedBytes = reservedBytes;
+        core.getAdminService().setReservedMemory(reservedBytes, reservedBytes);
         core.getAdminService().setPoolLimits(hardware.poolBytes(), hardware.dirtyBytes());
         List.copyOf(tasks.values()).forEach(Runnable::run);
     }
@@ -212,7 +254,7 @@ public final class SimulatedNode implements EventLog {
 
     /** Returns the memory that the node really lends. */
     public long getLentBytes() {
-        return getLentCacheBytes() + cleanCopies.getUsedBytes();
+        return getLentCacheBytes() + cleanCopies.getUsedBytes() + reservedMemory.getUsedBytes();
     }
 
     /** Returns whether {@code owner} counts on a copy that this node cannot serve, because it is down or has lost it. */
@@ -256,6 +298,9 @@ public final class SimulatedNode implements EventLog {
 
         @Override
         public void send(String address, PeerMessage message) {
+            if (message instanceof PeerMessage.Evict evict && !evict.sequences().isEmpty()) {
+                lastMoveRequestNanos = queue.getNanos();
+            }
             network.send(SimulatedNode.this, address, message);
         }
 

@@ -93,7 +93,9 @@ final class StorageAudit {
 
     /** The counter is exact. Only the chunk of an unanswered put may be in either the counter or the store alone. */
     private void checkLentBytes(long countedBytes) {
-        long expectedBytes = node.getDiskStore().getLentBytes() + node.cleanCopies.getUsedBytes();
+        long expectedBytes = node.getDiskStore().getLentBytes()
+                + node.cleanCopies.getUsedBytes()
+                + node.reservedMemory.getUsedBytes();
         Violation.check(
                 Math.abs(countedBytes - expectedBytes) <= unansweredPutBytes,
                 "Accounting: {0} counts {1} lent bytes but has {2}",

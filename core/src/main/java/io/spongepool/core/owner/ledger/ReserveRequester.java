@@ -45,7 +45,7 @@ public final class ReserveRequester {
         }
         lastRequestNanos = context.getNanos();
         List<RemoteHolder> candidates = holders.getHolders().stream()
-                .filter(holder -> holder.isAnswering() && holder.getLoad().diskFreeBytes() > 0)
+                .filter(holder -> holder.isAnswering() && holder.getLoad().getFreeBytes() > 0)
                 .toList();
         for (RemoteHolder holder : candidates) {
             long shareBytes = Math.min(

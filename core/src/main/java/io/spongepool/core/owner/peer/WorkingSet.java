@@ -83,10 +83,10 @@ public final class WorkingSet {
             List<Long> freeBytes = new ArrayList<>();
             List<RemoteHolder> emptiestFirst = new ArrayList<>(members);
             emptiestFirst.sort(
-                    Comparator.comparingLong(RemoteHolder::getFreeDiskBytes).reversed());
+                    Comparator.comparingLong(WorkingSet::getFreeBytes).reversed());
             for (RemoteHolder member : emptiestFirst) {
                 if (getOffer(member) != Offer.NOTHING && domains.tryAddNode(member.getNode())) {
-                    freeBytes.add(member.getFreeDiskBytes());
+                    freeBytes.add(getFreeBytes(member));
                 }
             }
             long domainCount = freeBytes.stream()
@@ -96,6 +96,10 @@ public final class WorkingSet {
                     Math.max(capacity.getDiskFreeBytes() >= context.settings.getChunkBytes() ? 2 : 1, domainCount - 2);
         }
         return maxStripeWidths[index];
+    }
+
+    private static long getFreeBytes(RemoteHolder holder) {
+        return holder.getLoad().getFreeBytes() - holder.getPutBytes();
     }
 
     /** Notes that chunks are about to be placed. After an idle period, this opens connections and refreshes loads. */

@@ -82,7 +82,19 @@ public final class DestinationSelector {
                 offer = describeStripe(session, slotBytes, memoryAllowed, tolerance);
             }
         }
-        return offer;
+        return offer.width() == 0
+                        && !memoryAllowed
+                        && capacity.getDiskFreeBytes() < slotBytes
+                        && hasDisklessRoom(slotBytes)
+                ? describeStripe(session, slotBytes, true)
+                : offer;
+    }
+
+    /** Returns whether a holder has room only in reserved memory. A memory quota yields to that if no disk has room. */
+    private boolean hasDisklessRoom(int slotBytes) {
+        return workingSet.getMembers().stream()
+                .anyMatch(holder ->
+                        hasSpace(holder, slotBytes) && holder.getLoad().diskFreeBytes() < slotBytes);
     }
 
     /** Call it when a sweep has added the holders with room to the working set. Its result holds until {@code endNanos}. */
@@ -103,7 +115,7 @@ public final class DestinationSelector {
     private int countDomainsWithRoom(int slotBytes, boolean racksSeparated) {
         FailureDomainSet domains = new FailureDomainSet(context, racksSeparated);
         for (RemoteHolder holder : workingSet.getMembers()) {
-            if (isUsable(holder, true) && holder.getLoad().diskFreeBytes() >= slotBytes) {
+            if (isUsable(holder, true) && hasSpace(holder, slotBytes)) {
                 domains.tryAddNode(holder.getNode());
             }
         }
@@ -181,12 +193,20 @@ public final class DestinationSelector {
 
     /** Returns whether {@code holder} reports space, however busy it is. Unanswered puts may never occupy any. */
     boolean hasSpace(RemoteHolder holder, int slotBytes) {
-        return Math.max(holder.getLoad().memoryFreeBytes(), holder.getLoad().diskFreeBytes()) >= slotBytes;
+        return holder.getLoad().getFreeBytes() >= slotBytes;
     }
 
     public Destination selectDestination(Chunk chunk, Move.Purpose purpose) {
         int slotBytes = chunk.getSlotBytes();
         boolean memoryAllowed = chunk.getFile().getSession().isWithinQuota(context.settings, slotBytes);
+        Destination destination = selectDestination(chunk, purpose, memoryAllowed);
+        return destination == Destination.Local.NO_SPACE && !memoryAllowed && hasDisklessRoom(slotBytes)
+                ? selectDestination(chunk, purpose, true)
+                : destination;
+    }
+
+    private Destination selectDestination(Chunk chunk, Move.Purpose purpose, boolean memoryAllowed) {
+        int slotBytes = chunk.getSlotBytes();
         boolean localSpace =
                 (purpose == Move.Purpose.REPAIR ? capacity.getRepairDiskBytes() : capacity.getDiskFreeBytes())
                         >= slotBytes;

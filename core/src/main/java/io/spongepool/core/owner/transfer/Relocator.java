@@ -198,7 +198,7 @@ public final class Relocator {
             Location source = chunk.getLocation();
             boolean moving = movingChunks.contains(chunk) || relocateChunk(chunk, Move.Purpose.EVICTION, evictionBytes);
             if (source instanceof Location.Remote remote) {
-                blockedEvictions.recordAttempt(remote.holder(), moving);
+                blockedEvictions.recordAttempt(remote.holder(), moving || !mustLeave(chunk, Move.Purpose.EVICTION));
             }
         }
     }

@@ -205,7 +205,8 @@ final class MessageDecoder {
                 new Build(readString(), readString()),
                 readLong(),
                 readList(MAX_PROBLEM_COUNT, () -> new Problem(readBoolean(), readString(), readString())),
-                readSessions());
+                readSessions(),
+                version >= 4 ? new NodeSummary.ReservedUsage(readLong(), readLong()) : NodeSummary.ReservedUsage.NONE);
     }
 
     private List<SessionStatus> readSessions() {

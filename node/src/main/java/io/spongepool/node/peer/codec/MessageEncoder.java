@@ -224,6 +224,10 @@ final class MessageEncoder {
             writeString(problem.message());
         });
         writeList(details.largestSessions(), this::writeSession);
+        if (version >= 4) {
+            output.writeLong(details.reserved().usedBytes())
+                    .writeLong(details.reserved().limitBytes());
+        }
     }
 
     private void writeSession(SessionStatus session) {

@@ -1,6 +1,6 @@
 package io.spongepool.node.storage.memory;
 
-import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.port.MemoryStore;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -8,23 +8,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Disjoint, naturally aligned power-of-two blocks of an address space. Buddies are merged. Not thread-safe. */
-final class BuddySet {
-    static final long NONE = -1;
-    static final int MIN_BLOCK_BYTES = CoreSettings.MIN_CHUNK_BYTES;
-    static final int MAX_BLOCK_BYTES = CoreSettings.MAX_CHUNK_BYTES;
-
-    record Block(long address, int length) {}
+final class BuddySet implements BlockSet {
 
     private final List<NavigableSet<Long>> addressesByOrder = Stream.<NavigableSet<Long>>generate(TreeSet::new)
             .limit(getOrder(MAX_BLOCK_BYTES) + 1)
             .toList();
     private long totalBytes;
 
-    long getTotalBytes() {
+    @Override
+    public boolean isValidBlock(long address, int length) {
+        return length <= MAX_BLOCK_BYTES && length == MemoryStore.getSlotBytes(length) && address % length == 0;
+    }
+
+    @Override
+    public long getTotalBytes() {
         return totalBytes;
     }
 
-    void addBlock(long address, int length) {
+    @Override
+    public void addBlock(long address, int length) {
         if (findEnclosingLength(address, length) != 0) {
             throw new IllegalStateException("Block of " + length + " bytes at address " + address + " is already free");
         }
@@ -37,8 +39,8 @@ final class BuddySet {
         getAddresses(mergedLength).add(address & -mergedLength);
     }
 
-    /** Removes {@code length} bytes from the lowest of the smallest blocks that fit. Returns their address or NONE. */
-    long takeBlock(int length) {
+    @Override
+    public long takeBlock(int length) {
         for (int blockLength = length; blockLength <= MAX_BLOCK_BYTES; blockLength *= 2) {
             if (!getAddresses(blockLength).isEmpty()) {
                 long address = getAddresses(blockLength).first();
@@ -49,8 +51,8 @@ final class BuddySet {
         return NONE;
     }
 
-    /** Removes the given block, and returns false if the set does not contain all of it. */
-    boolean removeBlock(long address, int length) {
+    @Override
+    public boolean removeBlock(long address, int length) {
         int enclosingLength = findEnclosingLength(address, length);
         if (enclosingLength != 0) {
             splitBlock(address, length, enclosingLength);
@@ -58,9 +60,9 @@ final class BuddySet {
         return enclosingLength != 0;
     }
 
-    /** Removes the highest block, or its end if it exceeds {@code maxBytes}. Returns null if the set is empty. */
-    @Nullable
-    Block takeHighestBlock(long maxBytes) {
+    /** Takes the highest block, so that the last files become empty. */
+    @Override
+    public @Nullable Block takeReleasableBlock(long maxBytes) {
         long endAddress = NONE;
         int length = 0;
         for (int blockLength = MIN_BLOCK_BYTES; blockLength <= MAX_BLOCK_BYTES; blockLength *= 2) {

@@ -3,7 +3,6 @@ package io.spongepool.node.storage.memory;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.spongepool.core.api.Callback;
-import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.port.MemoryStore;
@@ -26,17 +25,29 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     /** An idle node keeps its reserved memory, so that is within the 8 MiB of tmpfs that P5 allows. */
     private static final long MAX_RESERVED_BYTES = 4 << 20;
 
+    private static final String RESERVED_FILE_PREFIX = "reserved-";
+
     private final StagingFileTable stagingFiles;
     private final SlotAllocator allocator;
     private final PinTable pins;
     private final Executor workers;
     private final Executor core;
+    /** Whether this is reserved memory, which can be so large that the release of stale pages would delay a restart. */
+    private final boolean large;
+
     private final AtomicInteger pendingWriteCount = new AtomicInteger();
 
     public MappedMemoryStore(StagingFileSource source, Duration idleInterval, Executor workers, Executor core)
             throws IOException {
+        this(source, idleInterval, false, workers, core);
+    }
+
+    private MappedMemoryStore(
+            StagingFileSource source, Duration idleInterval, boolean large, Executor workers, Executor core)
+            throws IOException {
+        this.large = large;
         this.stagingFiles = new StagingFileTable(source);
-        this.allocator = new SlotAllocator(stagingFiles, idleInterval);
+        this.allocator = new SlotAllocator(stagingFiles, idleInterval, large ? ExtentSet::new : BuddySet::new);
         this.pins = new PinTable(allocator::freeSlot);
         this.workers = workers;
         this.core = core;
@@ -48,14 +59,21 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
         return new MappedMemoryStore(new TmpfsStagingFileSource(memoryDirectory), IDLE_INTERVAL, workers, core);
     }
 
+    /** Opens the reserved memory. {@code memoryDirectory} should have neither a mirror nor disks to overflow to. */
+    public static MappedMemoryStore openReserved(MemoryDirectory memoryDirectory, Executor workers, Executor core)
+            throws IOException {
+        return new MappedMemoryStore(
+                new TmpfsStagingFileSource(memoryDirectory, RESERVED_FILE_PREFIX), IDLE_INTERVAL, true, workers, core);
+    }
+
     @Override
     public void write(Payload data, int capacity, Callback<Long> callback) {
-        if (!isValidCapacity(capacity) || data.length() > capacity) {
+        if (!allocator.isValidCapacity(capacity) || data.length() > capacity) {
             throw new IllegalArgumentException("Invalid capacity " + capacity + " for " + data.length() + " bytes");
         }
         pendingWriteCount.incrementAndGet();
         long spareAddress = allocator.allocateSpareSlot(capacity);
-        if (spareAddress != BuddySet.NONE) {
+        if (spareAddress != BlockSet.NONE) {
             PayloadWorkers.runTask(workers, data.length(), () -> completeWrite(data, spareAddress, callback));
             return;
         }
@@ -123,12 +141,12 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
 
     @Override
     public boolean restore(long address, int capacity) {
-        return isValidCapacity(capacity) && allocator.restoreSlot(address, capacity);
+        return allocator.restoreSlot(address, capacity);
     }
 
     @Override
     public void finishRestore() {
-        allocator.finishRestore();
+        allocator.finishRestore(large);
     }
 
     @Override
@@ -162,10 +180,6 @@ public final class MappedMemoryStore implements MemoryStore, AutoCloseable {
     private void copyAndRelease(Payload data, long address) {
         stagingFiles.writeRange(address, data.length(), ((CopyablePayload) data)::copyTo);
         data.release();
-    }
-
-    private static boolean isValidCapacity(int capacity) {
-        return capacity <= CoreSettings.MAX_CHUNK_BYTES && capacity == MemoryStore.getSlotBytes(capacity);
     }
 
     private final class SlotView extends UnpooledDirectByteBuf {

@@ -37,8 +37,9 @@ public final class MemoryDirectory {
     private static final String OVERFLOW_PREFIX = "overflow-";
     private static final String TEMPORARY_SUFFIX = ".moving";
     private static final Pattern OVERFLOW_NAME = Pattern.compile(OVERFLOW_PREFIX + "[0-9a-f]{1,8}-[1-9][0-9]*");
-    private static final Pattern TEMPORARY_NAME = Pattern.compile(
-            "segment-[0-9]+\\.new|(segment-[0-9]+|metadata-[01])(\\.new)?" + Pattern.quote(TEMPORARY_SUFFIX));
+    private static final Pattern TEMPORARY_NAME =
+            Pattern.compile("segment-[0-9]+\\.new|((segment|reserved)-[0-9]+|metadata-[01])(\\.new)?"
+                    + Pattern.quote(TEMPORARY_SUFFIX));
 
     /** Fills a new file. */
     interface ContentWriter {

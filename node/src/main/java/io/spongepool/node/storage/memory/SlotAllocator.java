@@ -6,9 +6,12 @@ import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.storage.ThreadPools;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 
 /**
  * Allocates the slots of a memory store and decides which free memory is resident. Thread-safe; no system call runs
@@ -28,13 +31,13 @@ final class SlotAllocator {
     private final Set<Long> restoredStagingFileIndexes;
     private final Duration idleInterval;
     private final ExecutorService background = ThreadPools.createPool("memory", PREFAULT_THREAD_COUNT + 1);
-    private final BuddySet vacant = new BuddySet();
-    private final BuddySet spare = new BuddySet();
+    private final BlockSet vacant;
+    private final BlockSet spare;
 
     /** The addresses of the largest blocks that are never released, and their free parts, which are not spare. */
     private final Set<Long> reservedAddresses = new HashSet<>();
 
-    private final BuddySet reserved = new BuddySet();
+    private final BlockSet reserved;
     private long nextStagingFileIndex;
     private long residentLimitBytes = Long.MAX_VALUE;
     private long allocatedBytes;
@@ -56,51 +59,66 @@ final class SlotAllocator {
     private boolean stopped;
 
     /** Memory that stays spare for a whole {@code idleInterval} is released. */
-    SlotAllocator(StagingFileTable stagingFiles, Duration idleInterval) {
+    SlotAllocator(StagingFileTable stagingFiles, Duration idleInterval, Supplier<BlockSet> setFactory) {
+        vacant = setFactory.get();
+        spare = setFactory.get();
+        reserved = setFactory.get();
         this.stagingFiles = stagingFiles;
         this.idleInterval = idleInterval;
         this.restoredStagingFileIndexes = stagingFiles.getStagingFileIndexes();
         restoredStagingFileIndexes.forEach(index -> addStagingFile(spare, index));
     }
 
+    boolean isValidCapacity(int capacity) {
+        return spare.isValidBlock(0, capacity);
+    }
+
     synchronized boolean restoreSlot(long address, int capacity) {
-        boolean restored = address % capacity == 0 && spare.removeBlock(address, capacity);
+        boolean restored = spare.isValidBlock(address, capacity) && spare.removeBlock(address, capacity);
         if (restored) {
             allocatedBytes += capacity;
         }
         return restored;
     }
 
-    /** Releases what was not restored, before any allocation: it counts as spare but can have holes. */
-    void finishRestore() {
+    /** Releases what was not restored. No allocation may get that before, because it can have holes. */
+    void finishRestore(boolean inBackground) {
+        List<BlockSet.Block> blocks = new ArrayList<>();
         synchronized (this) {
             minAllocatedBytes = allocatedBytes;
-            expiredBytes = spare.getTotalBytes();
+            releasingBytes += spare.getTotalBytes();
+            while (spare.getTotalBytes() > 0) {
+                blocks.add(requireNonNull(spare.takeReleasableBlock(Long.MAX_VALUE)));
+            }
         }
-        releaseExcess();
+        if (inBackground && !blocks.isEmpty()) {
+            background.execute(() -> blocks.forEach(this::releaseBlock));
+        } else {
+            blocks.forEach(this::releaseBlock);
+        }
     }
 
     /** Keeps {@code bytes} resident from now on, rounded up to whole blocks. Blocks; call it on one thread at a time. */
     void reserveMemory(long bytes) throws IOException {
         while (true) {
-            BuddySet.Block block;
+            BlockSet.Block block;
             synchronized (this) {
-                if ((long) reservedAddresses.size() * BuddySet.MAX_BLOCK_BYTES >= bytes) {
+                if ((long) reservedAddresses.size() * BlockSet.MAX_BLOCK_BYTES >= bytes) {
                     return;
                 }
-                block = takeVacantBlock(BuddySet.MAX_BLOCK_BYTES);
+                block = takeVacantBlock(BlockSet.MAX_BLOCK_BYTES);
             }
             populateBlock(block, 0, true);
         }
     }
 
-    /** Allocates a slot from resident memory, without blocking. Returns {@link BuddySet#NONE} if there is none. */
+    /** Allocates a slot from resident memory, without blocking. Returns {@link BlockSet#NONE} if there is none. */
     synchronized long allocateSpareSlot(int capacity) {
         long address = reserved.takeBlock(capacity);
-        if (address == BuddySet.NONE) {
+        if (address == BlockSet.NONE) {
             address = spare.takeBlock(capacity);
         }
-        if (address != BuddySet.NONE) {
+        if (address != BlockSet.NONE) {
             recordAllocation(capacity);
         }
         return address;
@@ -113,15 +131,15 @@ final class SlotAllocator {
         } catch (IOException e) {
             // The last free pages may be in transit, or in spare blocks that are too small.
             long address = allocateOrReleaseSpare(capacity);
-            return address != BuddySet.NONE ? address : allocateSlot(capacity, capacity);
+            return address != BlockSet.NONE ? address : allocateSlot(capacity, capacity);
         }
     }
 
     private long allocateSlot(int capacity, int preferredLength) throws IOException {
-        BuddySet.Block block;
+        BlockSet.Block block;
         synchronized (this) {
             long address = allocateSpareSlot(capacity);
-            if (address != BuddySet.NONE) {
+            if (address != BlockSet.NONE) {
                 return address;
             }
             block = takeVacantBlock(fitsResidentLimit(preferredLength) ? preferredLength : capacity);
@@ -161,7 +179,7 @@ final class SlotAllocator {
                 wait();
             }
             long address = allocateSpareSlot(capacity);
-            if (address == BuddySet.NONE) {
+            if (address == BlockSet.NONE) {
                 expiredBytes = spare.getTotalBytes();
                 scheduleRelease();
                 while (releaseRunning && !stopped) {
@@ -175,9 +193,9 @@ final class SlotAllocator {
         }
     }
 
-    private BuddySet.Block takeVacantBlock(int length) {
+    private BlockSet.Block takeVacantBlock(int length) {
         long address = vacant.takeBlock(length);
-        if (address == BuddySet.NONE) {
+        if (address == BlockSet.NONE) {
             while (restoredStagingFileIndexes.contains(nextStagingFileIndex)) {
                 nextStagingFileIndex++;
             }
@@ -185,11 +203,11 @@ final class SlotAllocator {
             address = vacant.takeBlock(length);
         }
         populatingBytes += length;
-        return new BuddySet.Block(address, length);
+        return new BlockSet.Block(address, length);
     }
 
     /** Populates {@code block}. Its first {@code capacity} bytes become allocated, and the rest reserved or spare. */
-    private void populateBlock(BuddySet.Block block, int capacity, boolean reserve) throws IOException {
+    private void populateBlock(BlockSet.Block block, int capacity, boolean reserve) throws IOException {
         boolean populated = false;
         try {
             stagingFiles.populateBlock(block.address(), block.length());
@@ -212,8 +230,8 @@ final class SlotAllocator {
         }
     }
 
-    private BuddySet getFreeBlocks(long address) {
-        return reservedAddresses.contains(address & -BuddySet.MAX_BLOCK_BYTES) ? reserved : spare;
+    private BlockSet getFreeBlocks(long address) {
+        return reservedAddresses.contains(address & -BlockSet.MAX_BLOCK_BYTES) ? reserved : spare;
     }
 
     private void recordAllocation(int capacity) {
@@ -245,7 +263,7 @@ final class SlotAllocator {
 
     private void prefaultBlocks() {
         while (true) {
-            BuddySet.Block block;
+            BlockSet.Block block;
             synchronized (this) {
                 if (!needsPrefault()) {
                     prefaultTaskCount--;
@@ -287,29 +305,33 @@ final class SlotAllocator {
 
     private void releaseExcess() {
         while (true) {
-            BuddySet.Block block;
+            BlockSet.Block block;
             synchronized (this) {
                 if (getExcessBytes() == 0) {
                     releaseRunning = false;
                     notifyAll();
                     return;
                 }
-                block = requireNonNull(spare.takeHighestBlock(getExcessBytes()));
+                block = requireNonNull(spare.takeReleasableBlock(getExcessBytes()));
                 releasingBytes += block.length();
                 expiredBytes = Math.max(0, expiredBytes - block.length());
                 recordSpareDecrease();
             }
-            stagingFiles.releaseBlock(block.address(), block.length());
-            synchronized (this) {
-                releasingBytes -= block.length();
-                vacant.addBlock(block.address(), block.length());
-            }
+            releaseBlock(block);
         }
     }
 
-    private static void addStagingFile(BuddySet blocks, long index) {
-        for (int offset = 0; offset < StagingFileSource.STAGING_FILE_BYTES; offset += BuddySet.MAX_BLOCK_BYTES) {
-            blocks.addBlock(index * StagingFileSource.STAGING_FILE_BYTES + offset, BuddySet.MAX_BLOCK_BYTES);
+    private void releaseBlock(BlockSet.Block block) {
+        stagingFiles.releaseBlock(block.address(), block.length());
+        synchronized (this) {
+            releasingBytes -= block.length();
+            vacant.addBlock(block.address(), block.length());
+        }
+    }
+
+    private static void addStagingFile(BlockSet blocks, long index) {
+        for (int offset = 0; offset < StagingFileSource.STAGING_FILE_BYTES; offset += BlockSet.MAX_BLOCK_BYTES) {
+            blocks.addBlock(index * StagingFileSource.STAGING_FILE_BYTES + offset, BlockSet.MAX_BLOCK_BYTES);
         }
     }
 }

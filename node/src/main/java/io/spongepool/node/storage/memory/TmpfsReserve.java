@@ -1,8 +1,8 @@
 package io.spongepool.node.storage.memory;
 
+import io.spongepool.node.storage.Directories;
 import java.io.IOException;
 import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Gives the last free space of a tmpfs to the metadata log, and the space before that to staging files. Thread-safe. */
@@ -15,10 +15,7 @@ public final class TmpfsReserve {
 
     public TmpfsReserve(Path directory) throws IOException {
         this.directory = directory;
-        // The parent is still there when the directory has been removed.
-        FileStore store = Files.getFileStore(directory);
-        FileStore parentStore = Files.getFileStore(directory.resolve("..").toRealPath());
-        this.fileStore = parentStore.equals(store) ? parentStore : store;
+        this.fileStore = Directories.findLastingFileStore(directory);
         this.reserveBytes = Math.min(MAX_RESERVE_BYTES, fileStore.getTotalSpace() / 16);
     }
 

@@ -12,14 +12,15 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Staging files in sparse tmpfs files, which outlive the process. */
+/** The files of staging or of reserved memory: sparse files on tmpfs, which outlive the process. */
 public final class TmpfsStagingFileSource implements StagingFileSource {
     private static final String FILE_PREFIX = "segment-";
 
     /** Staging has this much even within {@code disk.reserve}, since without it no write could reach another node. */
-    private static final long MIN_STAGING_BYTES = BuddySet.MAX_BLOCK_BYTES;
+    private static final long MIN_STAGING_BYTES = BlockSet.MAX_BLOCK_BYTES;
 
     private final MemoryDirectory directory;
+    private final String filePrefix;
 
     /** Counted as {@link StagingFileTable} does, which also releases a range whose population has failed. */
     private final AtomicLong residentBytes = new AtomicLong();
@@ -27,7 +28,12 @@ public final class TmpfsStagingFileSource implements StagingFileSource {
     private final AtomicLong populatingBytes = new AtomicLong();
 
     TmpfsStagingFileSource(MemoryDirectory directory) {
+        this(directory, FILE_PREFIX);
+    }
+
+    TmpfsStagingFileSource(MemoryDirectory directory, String filePrefix) {
         this.directory = directory;
+        this.filePrefix = filePrefix;
     }
 
     /** Discards the staging of the previous process. Call it before the memory store is opened. */
@@ -62,7 +68,7 @@ public final class TmpfsStagingFileSource implements StagingFileSource {
     @Override
     public Map<Long, StagingFile> openExistingStagingFiles() throws IOException {
         Map<Long, StagingFile> stagingFiles = new HashMap<>();
-        for (long index : Directories.listFileNumbers(directory.getPath(), FILE_PREFIX)) {
+        for (long index : Directories.listFileNumbers(directory.getPath(), filePrefix)) {
             Path path = getPath(index);
             if (index <= Integer.MAX_VALUE && Files.exists(path) && Files.size(path) == STAGING_FILE_BYTES) {
                 stagingFiles.put(index, new FileStagingFile(directory.openFile(path, STAGING_FILE_BYTES, true)));
@@ -80,7 +86,7 @@ public final class TmpfsStagingFileSource implements StagingFileSource {
     }
 
     private Path getPath(long index) {
-        return getPath(directory.getPath(), index);
+        return directory.getPath().resolve(filePrefix + index);
     }
 
     private final class FileStagingFile implements StagingFile {
