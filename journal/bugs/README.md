@@ -27,7 +27,6 @@ CI expects each case to fail. The [known issues](../../README.md#known-issues) d
 | [rack-partition-reports-false-outages](rack-partition-reports-false-outages.md) | What remains of a regression; nothing more built |
 | [read-in-partition-fails-in-restart](read-in-partition-fails-in-restart.md) | Argued to have no fix; nothing built |
 | [reclaim-keeps-small-chunks](pages-stay-cached-after-reclaim.md) | Nine more runs and a reading found no cause |
-| [repeated-partitions-expire-leases](repeated-partitions-expire-leases.md), whose case passes | Argued to have no fix; the promises state the limit |
 | [repointed-seed-keeps-former-members](moved-node-keeps-former-members.md) | What remains of a regression; nothing more built |
 | [report-counts-corrupt-value](report-counts-corrupt-value.md) | Argued to have no fix; nothing built |
 | [restart-extends-read-wait](restart-extends-read-wait.md) | Argued to have no fix; nothing built |
@@ -281,6 +280,7 @@ If a part remains, the account says so.
 | [renamed-machine-splits-at-restart](renamed-machine-splits-at-restart.md) | `RestartDependencyTest`, case |
 | [renamed-workers-share-machine-id](renamed-workers-share-machine-id.md) | case |
 | [repair-reserve-blocks-writes](repair-reserve-blocks-writes.md) | `RefusalTest`, case |
+| [repeated-partitions-expire-leases](repeated-partitions-expire-leases.md) | `LeaseTest`, case |
 | [report-concurrent-job-hides-failure](report-concurrent-job-hides-failure.md) | `OrdinaryLogsTest` |
 | [report-fails-with-other-collector](report-fails-with-other-collector.md) | `CommandTest`, `StartupEnvironmentTest`, case |
 | [report-ignores-sequential-tasks](report-ignores-sequential-tasks.md) | `OrdinaryLogsTest` |

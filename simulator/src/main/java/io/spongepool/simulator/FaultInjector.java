@@ -5,19 +5,12 @@ import io.spongepool.core.message.NodeInfo;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.SimulatedNode;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Injects one fault into a machine, advances the clock, and reverts the fault. */
 final class FaultInjector {
     /** An owner that is unavailable for longer may lose its leases. */
     private static final long TOLERATED_OUTAGE_NANOS = 30 * Durations.SECOND;
-
-    /** Partitions that are closer than this count as one, of which docs/promises.md tolerates 40 s. */
-    private static final long MIN_CONNECTED_NANOS = 4 * Durations.SECOND;
-
-    private static final long TOLERATED_PARTITION_NANOS = 40 * Durations.SECOND;
 
     enum Fault {
         CRASH,
@@ -63,13 +56,6 @@ final class FaultInjector {
                     || this == BIT_FLIPS;
         }
 
-        boolean isPartition() {
-            return this == PARTITION
-                    || this == PARTIAL_PARTITION
-                    || this == SEND_PARTITION
-                    || this == RECEIVE_PARTITION;
-        }
-
         /** Returns whether damage stays unnoticed until a read, so that any later fault is a second one. */
         boolean isLatent() {
             return this == BIT_FLIPS;
@@ -96,12 +82,9 @@ final class FaultInjector {
         }
     }
 
-    private record Period(long startNanos, long endNanos) {}
-
     private final EventQueue queue;
     private final List<SimulatedNode> cluster;
     private final PromiseChecker checker;
-    private final Map<SimulatedNode, Period> latestPartitions = new HashMap<>();
     private String targetRack = "";
 
     FaultInjector(EventQueue queue, List<SimulatedNode> cluster, PromiseChecker checker) {
@@ -134,7 +117,7 @@ final class FaultInjector {
         }
         for (SimulatedNode node : nodes) {
             node.info("Injecting " + fault + " for " + durationNanos / Durations.MILLISECOND + " ms");
-            if (recordOutage(fault, node, durationNanos) > TOLERATED_PARTITION_NANOS || dataLossAllowed) {
+            if (dataLossAllowed) {
                 node.dataLossAllowedUntilNanos = queue.getNanos() + durationNanos;
             }
             setFault(fault, node, true);
@@ -157,19 +140,6 @@ final class FaultInjector {
         nodes.forEach(node -> setFault(fault, node, false));
         nodes.forEach(node -> checker.faultEndNanos.put(node, queue.getNanos()));
         nodes.forEach(node -> node.faultyUntilNanos = Math.min(node.faultyUntilNanos, queue.getNanos()));
-    }
-
-    /** Returns the time from the start of the partition that {@code fault} continues to its end, or 0 if it continues none. */
-    private long recordOutage(Fault fault, SimulatedNode node, long durationNanos) {
-        long now = queue.getNanos();
-        Period previous = latestPartitions.get(node);
-        long startNanos = previous != null && fault.isPartition() && now - previous.endNanos() < MIN_CONNECTED_NANOS
-                ? previous.startNanos()
-                : now;
-        if (fault.isPartition()) {
-            latestPartitions.put(node, new Period(startNanos, now + durationNanos));
-        }
-        return startNanos == now ? 0 : now + durationNanos - startNanos;
     }
 
     void setFault(Fault fault, SimulatedNode node, boolean active) {

@@ -110,13 +110,13 @@ class LeaseTest {
     }
 
     @Test
-    void renewsLeasesWithin4SecondsBetweenPartitionsAtAnyPhase() {
+    void renewsLeasesWithin400MillisBetweenPartitionsAtAnyPhase() {
         long heldCount = holder.getStatus().get(Metric.HELD_CHUNKS);
         for (int phase = 0; phase < 25; phase++) {
             cluster.owner.sendingBlocked = true;
             cluster.queue.runFor(35 * SECOND + phase * SECOND / 5);
             cluster.owner.sendingBlocked = false;
-            cluster.queue.runFor(4 * SECOND);
+            cluster.queue.runFor(2 * SECOND / 5);
         }
         assertThat(holder.getStatus().get(Metric.EXPIRED_LEASES_TOTAL)).isZero();
         assertThat(holder.getStatus().get(Metric.HELD_CHUNKS)).isPositive().isEqualTo(heldCount);

@@ -37,6 +37,8 @@ final class Dial {
         }
     }
 
+    private record Candidate(InetSocketAddress socketAddress, Destination target) {}
+
     private static final long STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** A handshake in progress delays the next attempt for longer, so that a busy node is not dialed twice. */
     private static final long HANDSHAKE_STAGGER_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -59,6 +61,13 @@ final class Dial {
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final Set<InetAddress> attempted = new HashSet<>();
     private final List<Channel> connecting = new ArrayList<>();
+
+    /** The first attempt, until one has connected or failed. */
+    private @Nullable Candidate repeatedCandidate;
+
+    /** The members of {@link #connecting} that are for {@link #repeatedCandidate}. */
+    private final List<Channel> repeatedChannels = new ArrayList<>();
+
     private final long startNanos = System.nanoTime();
     private long lastAttemptNanos = startNanos;
     private int handshakeCount;
@@ -145,6 +154,11 @@ final class Dial {
         if (connectToNext(context.addressBook.getIpAddresses(address), Destination.createExact(address), nowNanos)) {
             return;
         }
+        if (repeatedCandidate != null && handshakeCount == 0) {
+            // TCP repeats a SYN only after 1 s or more, which would miss a short interruption of a partition.
+            startAttempt(repeatedCandidate, nowNanos);
+            return;
+        }
         // After a refusal the node is probably down, and its requests should fail now. The next dial has the reply.
         boolean awaitingLookup = nodeUnresponsive
                 ? resolved == null && nameLookupNanos < RESOLVER_GRACE_NANOS
@@ -161,18 +175,36 @@ final class Dial {
             InetSocketAddress socketAddress = new InetSocketAddress(ipAddress, port);
             if ((target.aliasAllowed() || !context.localAddresses.isListeningOn(socketAddress))
                     && attempted.add(ipAddress)) {
-                lastAttemptNanos = nowNanos;
-                ChannelFuture attempt = bootstrap.connect(socketAddress);
-                connecting.add(attempt.channel());
-                attempt.addListener(future -> eventLoop.execute(() -> onConnectEnded(attempt, target)));
+                Candidate candidate = new Candidate(socketAddress, target);
+                repeatedCandidate = attempted.size() == 1 ? candidate : repeatedCandidate;
+                startAttempt(candidate, nowNanos);
                 return true;
             }
         }
         return false;
     }
 
+    private void startAttempt(Candidate candidate, long nowNanos) {
+        lastAttemptNanos = nowNanos;
+        ChannelFuture attempt = bootstrap.connect(candidate.socketAddress());
+        connecting.add(attempt.channel());
+        if (candidate.equals(repeatedCandidate)) {
+            repeatedChannels.add(attempt.channel());
+        }
+        attempt.addListener(future -> eventLoop.execute(() -> onConnectEnded(attempt, candidate.target())));
+    }
+
     private void onConnectEnded(ChannelFuture attempt, Destination target) {
-        connecting.remove(attempt.channel());
+        if (!connecting.remove(attempt.channel())) {
+            return;
+        }
+        if (repeatedChannels.remove(attempt.channel())) {
+            // The first result counts for all attempts of that candidate.
+            repeatedCandidate = null;
+            connecting.removeAll(repeatedChannels);
+            repeatedChannels.forEach(Channel::close);
+            repeatedChannels.clear();
+        }
         if (!attempt.isSuccess()) {
             onAttemptFailed(attempt.cause());
         } else if (!result.isDone()) {

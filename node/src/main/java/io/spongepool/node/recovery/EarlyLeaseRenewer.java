@@ -2,6 +2,7 @@ package io.spongepool.node.recovery;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.spongepool.core.message.PeerMessage;
+import io.spongepool.core.owner.ledger.LeaseRenewer;
 import io.spongepool.core.port.Network;
 import io.spongepool.node.metadata.LogSummary;
 import java.util.Optional;
@@ -17,9 +18,6 @@ public final class EarlyLeaseRenewer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EarlyLeaseRenewer.class);
     private static final long INTERVAL_MILLIS = 1000;
 
-    /** The core ignores the replies, since its request ids are not negative. The network uses -1. */
-    private static final long REQUEST_ID = -2;
-
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spongepool-early-leases", true));
 
@@ -30,9 +28,8 @@ public final class EarlyLeaseRenewer implements AutoCloseable {
                 return;
             }
             LOG.info("Renewing the leases on {} nodes until the metadata log is replayed", addresses.size());
-            // With start above horizon, a holder compares no copies.
             PeerMessage renewal =
-                    new PeerMessage.Renew(REQUEST_ID, summary.getStarted().ownerId(), leaseMillis, 1, 0, 0);
+                    LeaseRenewer.createPlainRenewal(summary.getStarted().ownerId(), leaseMillis);
             var unused = timer.scheduleWithFixedDelay(
                     () -> addresses.forEach(address -> sendRenewal(network, address, renewal)),
                     0,

@@ -24,6 +24,9 @@ public final class LeaseRenewer {
     /** The default lease of 45 s covers this interval, an outage of 40 s, and 2 s to connect again. */
     private static final long MAX_INTERVAL_NANOS = 3 * Durations.SECOND;
 
+    /** The ids of {@link RequestTable} are not negative, and the network uses -1. */
+    private static final long IGNORED_REQUEST_ID = -2;
+
     private final NodeContext context;
     private final HolderTable holders;
     private final OwnerIdentity identity;
@@ -47,6 +50,11 @@ public final class LeaseRenewer {
         return (int) Math.min(Integer.MAX_VALUE, settings.getLeaseDuration().toMillis());
     }
 
+    /** Returns a renewal for which the holder compares no copies, and whose reply is ignored. */
+    public static PeerMessage createPlainRenewal(long ownerId, int leaseMillis) {
+        return new PeerMessage.Renew(IGNORED_REQUEST_ID, ownerId, leaseMillis, 1, 0, 0);
+    }
+
     static long getIntervalNanos(CoreSettings settings) {
         return Math.min(MAX_INTERVAL_NANOS, settings.getLeaseDuration().toNanos() / RENEWALS_PER_LEASE);
     }
@@ -65,6 +73,10 @@ public final class LeaseRenewer {
             if (holder.getLease().isRenewalDue(now, intervalNanos)) {
                 holder.getLease().startRenewal(now, identity.peekSequence());
                 renewLease(holder, 0);
+            } else if (holder.getLease().tryStartRepeat(now)) {
+                // Any short interruption of a partition must renew the lease, without waiting for a timeout.
+                context.send(
+                        holder.getNode(), createPlainRenewal(identity.getOwnerId(), getLeaseMillis(context.settings)));
             }
         }
     }

@@ -10,6 +10,9 @@ import java.util.TreeSet;
 
 /** The copies that an owner has on one holder, and the state of their reconciliation. */
 public final class HolderLease {
+    private static final long FIRST_REPEAT_DELAY_NANOS = Durations.SECOND;
+    private static final long REPEAT_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
+
     private final NavigableMap<Long, Chunk> copies = new TreeMap<>();
     private final NavigableMap<Long, Chunk> copiesView = Collections.unmodifiableNavigableMap(copies);
     /** The sequence numbers of puts that may still be committed. Reconciliation stays below the first. */
@@ -30,6 +33,9 @@ public final class HolderLease {
     private boolean renewing;
     private boolean renewalStarted;
     private long lastRenewalNanos = Durations.NEVER;
+
+    /** When to repeat the renewal, unless one has been answered by then. */
+    private long repeatNanos = Long.MAX_VALUE;
 
     /** Returns a view of the committed copies, by sequence number. */
     public NavigableMap<Long, Chunk> getCopies() {
@@ -114,12 +120,23 @@ public final class HolderLease {
         renewingSequenceLimit = getResolvedSequenceLimit(nextSequence);
         renewingDeleteCount = missedDeleteCount;
         lastRenewalNanos = nowNanos;
+        repeatNanos = Math.min(repeatNanos, nowNanos + FIRST_REPEAT_DELAY_NANOS);
         unreconciled = !unresolvedSequences.isEmpty();
         renewing = true;
         renewalStarted = true;
     }
 
+    /** Returns whether the renewals have had no answer for so long that another is due. If so, it counts as sent. */
+    public boolean tryStartRepeat(long nowNanos) {
+        if (nowNanos < repeatNanos || copies.isEmpty()) {
+            return false;
+        }
+        repeatNanos = nowNanos + REPEAT_INTERVAL_NANOS;
+        return true;
+    }
+
     public void finishRenewal() {
+        repeatNanos = Long.MAX_VALUE;
         reconciledSequenceLimit = renewingSequenceLimit;
         reconciledDeleteCount = renewingDeleteCount;
         renewing = false;
