@@ -15,7 +15,6 @@ CI expects each case to fail. The [known issues](../../README.md#known-issues) d
 | [failed-disk-hides-lost-own-files](failed-disk-hides-lost-own-files.md) | What remains of a fix; nothing more built |
 | [frequent-bit-flips-report-data-loss](frequent-bit-flips-report-data-loss.md) | What remains of a fix; nothing more built |
 | [frozen-disk-blocks-own-files](frozen-disk-blocks-restart.md) | What remains of a fix; nothing more built |
-| full-metadata-heap-refuses-writes | No fix was tried |
 | [full-tmpfs-and-disk-refuse-writes](full-tmpfs-and-disk-refuse-writes.md) | No fix was tried |
 | [hive-set-ignores-opt-out](hive-set-ignores-opt-out.md) | Argued to have no fix; nothing built |
 | [hive-tez-session-ignores-opt-out](hive-tez-session-ignores-opt-out.md) | Only a manual step or a clearer error |
@@ -139,6 +138,7 @@ If a part remains, the account says so.
 | [full-directory-removed-unnoticed](full-directory-removed-unnoticed.md) | `MissingSegmentTest`, case |
 | [full-disk-gets-staging-copies](full-disk-gets-staging-copies.md) | `StagingCopierTest`, case |
 | [full-disks-inflate-release-budget](full-disks-inflate-release-budget.md) | `UnwrittenBytesTest`, case |
+| [full-metadata-heap-refuses-writes](../design/compact-metadata.md) | Case |
 | [full-tmpfs-loses-refused-pages](full-tmpfs-loses-refused-pages.md) | `RetainedSegmentsTest`, case |
 | [full-tmpfs-refuses-diskless-owner](full-tmpfs-refuses-diskless-owner.md) | `MappedMemoryStoreTest`, `MemoryDirectoryTest`, case |
 | [health-check-misses-old-owner](health-check-misses-old-owner.md) | `UnknownMemberTest`, case |

@@ -11,6 +11,7 @@ import io.spongepool.core.common.Problems;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.holder.Holder;
 import io.spongepool.core.holder.OwnerAddresses;
+import io.spongepool.core.log.Snapshot;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.membership.SilentMemberTable;
 import io.spongepool.core.membership.Tracker;
@@ -56,7 +57,7 @@ public final class NodeCore {
     private Build build = Build.UNKNOWN;
 
     public NodeCore(NodeInfo self, CoreSettings settings, Environment environment) {
-        context = new NodeContext(self, settings, environment, this::compactLog);
+        context = new NodeContext(self, settings, environment, this::createSnapshots);
         capacity = new Capacity(context);
         repairReserve = new RepairReserve(context, capacity);
         requests = new RequestTable(context);
@@ -81,7 +82,7 @@ public final class NodeCore {
         environment.reservedMemory().finishRestore();
         environment.disk().finishRestore();
         // Persists the new epoch, and drops the addresses that were not restored before they are reused.
-        compactLog();
+        context.logWriter.compactLog();
         owner.start();
         context.ticker.start(this::onTick);
     }
@@ -172,11 +173,8 @@ public final class NodeCore {
         membership.setRetired(!owner.hasSessions() && holder.getReclaimer().getState() == HolderState.DRAINED);
     }
 
-    private void compactLog() {
-        context.environment.metadataLog().compact(output -> {
-            owner.writeSnapshot(output);
-            holder.writeSnapshot(output);
-        });
+    private List<Snapshot> createSnapshots() {
+        return List.of(owner.createSnapshot(), holder.createSnapshot());
     }
 
     private NodeSummary createSummary() {

@@ -36,6 +36,7 @@ public final class SeededSimulation {
     private final boolean extended;
     private boolean discards;
     private boolean reservesMemory;
+    private int stepChunkCount = Integer.MAX_VALUE;
 
     private SeededSimulation(long seed, boolean extended) {
         this.extended = extended;
@@ -73,8 +74,17 @@ public final class SeededSimulation {
         return simulation.runPhases();
     }
 
+    /** Like {@link #runWithDiscards}, with compactions that take a step for each file and for each held copy. */
+    public static long runWithCompactionSteps(long seed) {
+        SeededSimulation simulation = new SeededSimulation(seed, true);
+        simulation.discards = true;
+        simulation.stepChunkCount = 1;
+        return simulation.runPhases();
+    }
+
     private long runPhases() {
         createCluster();
+        nodes.forEach(node -> node.log.stepChunkCount = stepChunkCount);
         HealthObserver healthObserver = new HealthObserver(queue, nodes);
         runSafetyPhase(healthObserver);
         healthObserver.stop();

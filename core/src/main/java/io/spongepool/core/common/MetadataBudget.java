@@ -5,9 +5,22 @@ package io.spongepool.core.common;
  * then refuses its largest sessions, so that the session that has filled it gets the error.
  */
 public final class MetadataBudget {
-    // Upper estimates of the objects and their index entries, with compressed pointers.
-    public static final int FILE_BYTES = 320;
-    public static final int CHUNK_BYTES = 260;
+    // Upper estimates of the objects and their index entries, with compressed pointers. Each is also about four times
+    // what the
+    // metadata log takes, so that the limit bounds that too. See journal/design/compact-metadata.md.
+
+    /** A sealed file, apart from its first chunk and that chunk's parity. */
+    public static final int FILE_BYTES = 96;
+
+    /** What a file adds while it has staged bytes, several chunks or discarded ones. */
+    public static final int FILE_DETAIL_BYTES = 240;
+
+    public static final int FIRST_CHUNK_BYTES = 72;
+    public static final int CHUNK_BYTES = 104;
+    public static final int HELD_CHUNK_BYTES = 128;
+
+    /** What a chunk adds while it is in the pool, or has a clean copy. */
+    public static final int CACHED_CHUNK_BYTES = 176;
 
     /** A session below this fraction of the limit may use the last eighth. */
     private static final int SMALL_SESSION_DIVISOR = 64;
@@ -32,8 +45,13 @@ public final class MetadataBudget {
         ownBytes.add(delta);
     }
 
+    /** Counts {@code delta} copies in memory. */
     public void chargeHeldChunks(int delta) {
-        heldBytes.add((long) delta * CHUNK_BYTES);
+        chargeHeldChunks(delta, true);
+    }
+
+    public void chargeHeldChunks(int delta, boolean inMemory) {
+        heldBytes.add((long) delta * (HELD_CHUNK_BYTES + (inMemory ? CACHED_CHUNK_BYTES : 0)));
     }
 
     public boolean canHoldChunk() {

@@ -2,11 +2,14 @@ package io.spongepool.core.common;
 
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.log.Snapshot;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.StableIds;
 import io.spongepool.core.port.Environment;
 import io.spongepool.core.port.PrefetchStore;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all state machines of one node share: identity, settings, ports, clocks and the metadata log. */
@@ -40,9 +43,10 @@ public final class NodeContext {
     public final DiskTimer diskTimer;
     public final MetadataBudget metadata;
     public final Ticker ticker;
-    private final Trigger compaction;
+    public final LogWriter logWriter;
 
-    public NodeContext(NodeInfo self, CoreSettings settings, Environment environment, Runnable compactLog) {
+    public NodeContext(
+            NodeInfo self, CoreSettings settings, Environment environment, Supplier<List<Snapshot>> snapshotFactory) {
         this.self = self;
         this.settings = settings;
         this.environment = environment;
@@ -50,7 +54,7 @@ public final class NodeContext {
         this.problems = new Problems(environment.scheduler());
         this.diskTimer = new DiskTimer(environment.scheduler(), metrics, environment.eventLog());
         problems.addSource(diskTimer::listProblems);
-        this.compaction = new Trigger(environment.scheduler(), compactLog);
+        this.logWriter = new LogWriter(environment.metadataLog(), environment.scheduler(), snapshotFactory);
         this.ticker =
                 new Ticker(environment.scheduler(), settings.getReportInterval().toNanos());
     }
@@ -77,9 +81,6 @@ public final class NodeContext {
 
     public void appendRecord(LogRecord record) {
         ticker.markActive();
-        environment.metadataLog().append(record);
-        if (environment.metadataLog().needsCompaction()) {
-            compaction.request();
-        }
+        logWriter.appendRecord(record);
     }
 }

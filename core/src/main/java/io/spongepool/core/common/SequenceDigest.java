@@ -1,17 +1,19 @@
 package io.spongepool.core.common;
 
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.function.Predicate;
 
 /** An order-independent hash of sequence numbers and tiers, by which an owner and a holder compare their copies. */
 public final class SequenceDigest {
     private SequenceDigest() {}
 
-    public static <T> long compute(NavigableMap<Long, T> copies, long start, long end, Predicate<T> isInMemory) {
+    public static <T> long compute(CompactSortedMap<T> copies, long start, long end, Predicate<T> isInMemory) {
         long digest = 0;
-        for (Map.Entry<Long, T> copy : copies.subMap(start, end).entrySet()) {
-            long value = isInMemory.test(copy.getValue()) ? ~copy.getKey() : copy.getKey();
+        for (T copy : copies.getValuesFrom(start)) {
+            long sequence = copies.getKey(copy);
+            if (sequence >= end) {
+                break;
+            }
+            long value = isInMemory.test(copy) ? ~sequence : sequence;
             // The SplitMix64 finalizer: sums of unmixed consecutive numbers would collide.
             long hash = value + 0x9e3779b97f4a7c15L;
             hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;

@@ -276,7 +276,7 @@ final class HeldCopyStore {
     }
 
     private void chargeCopy(HeldCopy copy, int sign) {
-        context.metadata.chargeHeldChunks(sign);
+        context.metadata.chargeHeldChunks(sign, copy.inMemory);
         if (copy.reserved) {
             capacity.getReservedMemory().chargeBytes((long) sign * copy.getSlotBytes());
         } else if (copy.inMemory) {

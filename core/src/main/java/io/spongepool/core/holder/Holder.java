@@ -7,6 +7,7 @@ import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.ByteSemaphore;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.log.Snapshot;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.message.DiskService;
 import io.spongepool.core.message.HeldChunks;
@@ -20,7 +21,6 @@ import io.spongepool.core.status.Metric;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The role of a node that stores other nodes' chunks. */
@@ -132,9 +132,8 @@ public final class Holder {
         leases.finishRecovery();
     }
 
-    public void writeSnapshot(Consumer<LogRecord> output) {
-        output.accept(reclaimer.toRecord());
-        leases.writeSnapshot(output);
+    public Snapshot createSnapshot() {
+        return new HolderSnapshot(reclaimer, leases);
     }
 
     public void updateGauges() {

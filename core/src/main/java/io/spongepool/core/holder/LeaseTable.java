@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,9 @@ final class LeaseTable {
     private static final long MAX_REMINDER_DELAY_NANOS = 8 * Durations.SECOND;
 
     private static final long REMINDER_INTERVAL_NANOS = Durations.SECOND;
+
+    /** Bounds the time for which an expiry occupies the core executor. */
+    private static final int MAX_FREES_PER_STEP = 8192;
 
     final OwnerAddresses ownerAddresses = new OwnerAddresses();
 
@@ -40,6 +42,11 @@ final class LeaseTable {
 
     Collection<Lease> getLeases() {
         return leases.values();
+    }
+
+    @Nullable
+    Lease findLease(long ownerId) {
+        return leases.get(ownerId);
     }
 
     @Nullable
@@ -72,13 +79,14 @@ final class LeaseTable {
                 && leaseMillis != lease.loggedMillis
                 && context.environment.metadataLog().canGrow()) {
             lease.loggedMillis = leaseMillis;
-            context.appendRecord(createDurationRecord(lease));
+            context.appendRecord(lease.createDurationRecord());
         }
         return lease;
     }
 
     private void extendLease(Lease lease, long durationNanos) {
         lease.expiryNanos = context.getRunningNanos() + durationNanos;
+        lease.expiring = false;
         lease.reminderNanos = context.getRunningNanos() + Math.min(MAX_REMINDER_DELAY_NANOS, durationNanos / 3);
     }
 
@@ -89,16 +97,14 @@ final class LeaseTable {
         if (renew.start() > renew.horizon()
                 || (SequenceDigest.compute(lease.copies, renew.start(), renew.horizon(), HeldCopy::isInMemory)
                                 == renew.digest()
-                        && lease.copies.values().stream().noneMatch(HeldCopy::isUnreliable))) {
+                        && !lease.hasUnreliableCopy())) {
             return new PeerMessage.LoadReply(renew.requestId(), load);
         }
         return createInventory(lease, renew, load);
     }
 
     private static PeerMessage.Inventory createInventory(Lease lease, PeerMessage.Renew renew, Load load) {
-        List<HeldCopy> copies = lease.copies.subMap(renew.start(), renew.horizon()).values().stream()
-                .limit(PeerMessage.MAX_SEQUENCE_COUNT)
-                .toList();
+        List<HeldCopy> copies = lease.copies.listValues(renew.start(), renew.horizon(), PeerMessage.MAX_SEQUENCE_COUNT);
         long end = copies.size() < PeerMessage.MAX_SEQUENCE_COUNT
                 ? renew.horizon()
                 : copies.get(copies.size() - 1).sequence + 1;
@@ -130,15 +136,28 @@ final class LeaseTable {
                 remindOwnerIfOverdue(lease);
                 continue;
             }
-            iterator.remove();
-            ownerAddresses.removeAddress(lease.ownerId);
-            if (!lease.copies.isEmpty()) {
+            if (!lease.copies.isEmpty() && !lease.expiring) {
+                lease.expiring = true;
                 context.metrics.increment(Metric.EXPIRED_LEASES_TOTAL);
                 String owner = lease.owner == null ? Long.toHexString(lease.ownerId) : lease.owner.address();
                 context.environment
                         .eventLog()
                         .warn("The lease of owner " + owner + " expired; freeing " + lease.copies.size() + " chunks");
-                List.copyOf(lease.copies.values()).forEach(store::free);
+                freeCopies(lease);
+            }
+            if (lease.copies.isEmpty()) {
+                iterator.remove();
+                ownerAddresses.removeAddress(lease.ownerId);
+            }
+        }
+    }
+
+    /** A renewal ends the steps, and its owner then repairs the copies that are gone. */
+    private void freeCopies(Lease lease) {
+        if (lease.expiring) {
+            lease.copies.values().stream().limit(MAX_FREES_PER_STEP).toList().forEach(store::free);
+            if (!lease.copies.isEmpty()) {
+                context.schedule(Durations.MILLISECOND, () -> freeCopies(lease));
             }
         }
     }
@@ -169,10 +188,6 @@ final class LeaseTable {
                 .collect(Collectors.toSet());
     }
 
-    private static LogRecord createDurationRecord(Lease lease) {
-        return new LogRecord.CopyFreed(lease.ownerId, LogRecord.CopyFreed.DURATION_SEQUENCE_BASE + lease.loggedMillis);
-    }
-
     void replay(LogRecord record) {
         if (record instanceof LogRecord.CopyStored stored) {
             Lease lease = leases.computeIfAbsent(stored.ownerId(), Lease::new);
@@ -197,18 +212,6 @@ final class LeaseTable {
                     : context.settings.getLeaseDuration().toNanos();
             extendLease(lease, durationNanos);
             lease.copies.values().removeIf(copy -> !store.restore(copy));
-        }
-    }
-
-    void writeSnapshot(Consumer<LogRecord> output) {
-        for (Lease lease : leases.values()) {
-            if (lease.loggedMillis > 0) {
-                output.accept(createDurationRecord(lease));
-            }
-            lease.copies.values().stream()
-                    .filter(HeldCopy::isStored)
-                    .map(HeldCopy::toRecord)
-                    .forEach(output);
         }
     }
 }

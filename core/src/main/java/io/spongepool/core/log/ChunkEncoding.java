@@ -1,7 +1,9 @@
 package io.spongepool.core.log;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a chunk's plaintext maps to its stored bytes: blocks that are compressed and encrypted separately, so that each can
@@ -14,13 +16,28 @@ public final class ChunkEncoding {
     public static final int[] UNCOMPRESSED = {};
     public static final byte[] UNENCRYPTED = {};
 
-    private static final int OBJECT_BYTES = 80;
+    private static final int OBJECT_BYTES = 56;
+
+    /** The metadata log's share of a further tag, which exceeds the heap's. */
+    private static final int TAG_CHARGE_BYTES = 4 * TAG_BYTES;
+
+    private static final int END_OFFSET_CHARGE_BYTES = 12;
 
     private final int plainLength;
     private final int blockBytes;
-    private final int[] storedEndOffsets;
+    private final int storedLength;
     private final long nonce;
-    private final byte[] tags;
+
+    // With one block, as in a small file, the arrays would be half of the heap that this takes.
+
+    /** Null if one block is compressed. */
+    private final int @Nullable [] storedEndOffsets;
+
+    /** Null if one block is encrypted. */
+    private final byte @Nullable [] tags;
+
+    private final long onlyTagHigh;
+    private final long onlyTagLow;
 
     /**
      * Describes a chunk of {@code plainLength} bytes.
@@ -34,9 +51,13 @@ public final class ChunkEncoding {
     public ChunkEncoding(int plainLength, int blockBytes, int[] storedEndOffsets, long nonce, byte[] tags) {
         this.plainLength = plainLength;
         this.blockBytes = blockBytes;
-        this.storedEndOffsets = storedEndOffsets;
         this.nonce = nonce;
-        this.tags = tags;
+        this.storedEndOffsets = storedEndOffsets.length == 1 ? null : storedEndOffsets;
+        storedLength = storedEndOffsets.length == 0 ? plainLength : storedEndOffsets[storedEndOffsets.length - 1];
+        ByteBuffer onlyTag = tags.length == TAG_BYTES ? ByteBuffer.wrap(tags) : null;
+        this.tags = onlyTag == null ? tags : null;
+        onlyTagHigh = onlyTag == null ? 0 : onlyTag.getLong();
+        onlyTagLow = onlyTag == null ? 0 : onlyTag.getLong();
     }
 
     public static int countBlocks(int plainLength, int blockBytes) {
@@ -52,11 +73,11 @@ public final class ChunkEncoding {
     }
 
     public boolean isCompressed() {
-        return storedEndOffsets.length > 0;
+        return storedEndOffsets == null || storedEndOffsets.length > 0;
     }
 
     public boolean isEncrypted() {
-        return tags.length > 0;
+        return tags == null || tags.length > 0;
     }
 
     public long getNonce() {
@@ -65,7 +86,12 @@ public final class ChunkEncoding {
 
     /** Returns the tags of all blocks. The caller must not change them. */
     public byte[] getTags() {
-        return tags;
+        return tags != null
+                ? tags
+                : ByteBuffer.allocate(TAG_BYTES)
+                        .putLong(onlyTagHigh)
+                        .putLong(onlyTagLow)
+                        .array();
     }
 
     /** Returns where a block starts in the plaintext. {@code blockIndex} may be the block count. */
@@ -75,16 +101,21 @@ public final class ChunkEncoding {
 
     /** Returns where a block starts in the stored bytes. {@code blockIndex} may be the block count. */
     public int getStoredOffset(int blockIndex) {
-        return isCompressed() && blockIndex > 0 ? storedEndOffsets[blockIndex - 1] : getPlainOffset(blockIndex);
+        if (!isCompressed() || blockIndex == 0) {
+            return getPlainOffset(blockIndex);
+        }
+        return storedEndOffsets == null ? storedLength : storedEndOffsets[blockIndex - 1];
     }
 
     public int getStoredLength() {
-        return getStoredOffset(getBlockCount());
+        return storedLength;
     }
 
-    /** Returns an upper estimate of the heap that this object takes. */
-    public int getHeapBytes() {
-        return OBJECT_BYTES + storedEndOffsets.length * Integer.BYTES + tags.length;
+    /** Returns what the metadata budget counts for this object. */
+    public int getChargedBytes() {
+        return OBJECT_BYTES
+                + (storedEndOffsets == null ? 0 : storedEndOffsets.length * END_OFFSET_CHARGE_BYTES)
+                + (tags == null ? 0 : Math.max(0, tags.length / TAG_BYTES - 1) * TAG_CHARGE_BYTES);
     }
 
     @Override
@@ -94,7 +125,8 @@ public final class ChunkEncoding {
                 && blockBytes == encoding.blockBytes
                 && nonce == encoding.nonce
                 && Arrays.equals(storedEndOffsets, encoding.storedEndOffsets)
-                && Arrays.equals(tags, encoding.tags);
+                && storedLength == encoding.storedLength
+                && Arrays.equals(getTags(), encoding.getTags());
     }
 
     @Override

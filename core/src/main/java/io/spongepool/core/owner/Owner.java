@@ -8,6 +8,7 @@ import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.common.Trigger;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.log.Snapshot;
 import io.spongepool.core.membership.Membership;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
@@ -61,7 +62,6 @@ import io.spongepool.protocol.TierBytes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** The role of a node that keeps its local tasks' files. It wires the state machines and runs them in priority order. */
 public final class Owner {
@@ -156,7 +156,7 @@ public final class Owner {
         CopyReader copyReader = new CopyReader(context, holders, identity, ledger, cleanCopies, prober, transfers);
         ChunkVerifier verifier = new ChunkVerifier(context, identity);
         Rebuilder rebuilder = new Rebuilder(context, holders, ledger, copyReader, verifier);
-        scrubber = new LocalMemberScrubber(context, sessions, ledger, rebuilder);
+        scrubber = new LocalMemberScrubber(context, ledger, rebuilder);
         pathVerifier = new PathVerifier(context, holders, rebuilder);
         prober.setVerificationListener(pathVerifier::startReadsIfDue);
         RangeFetcher fetcher = new RangeFetcher(context, holders, ledger, copyReader, rebuilder, transfers);
@@ -202,14 +202,19 @@ public final class Owner {
         recovery.restoreChunks();
     }
 
-    public void writeSnapshot(Consumer<LogRecord> output) {
-        recovery.writeSnapshot(output);
+    public Snapshot createSnapshot() {
+        return new OwnerSnapshot(identity, sessions.getSessions());
     }
 
     /** Reaps the sessions that died while the node was down, before any lease is renewed, and resumes the others. */
     public void start() {
         sessions.reapDeadSessions(true);
-        sessions.getSessions().forEach(session -> session.getFiles().values().forEach(flusher::onStaged));
+        for (Session session : sessions.getSessions()) {
+            for (OwnedFile file : session.getFiles().values()) {
+                flusher.onStaged(file);
+                file.releaseIdleState();
+            }
+        }
     }
 
     public void onTick() {

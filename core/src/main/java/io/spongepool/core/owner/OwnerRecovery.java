@@ -1,7 +1,5 @@
 package io.spongepool.core.owner;
 
-import static java.util.Objects.requireNonNull;
-
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
@@ -13,16 +11,12 @@ import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.core.owner.session.Session;
 import io.spongepool.core.owner.session.SessionTable;
 import io.spongepool.core.owner.session.Stripe;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
-/** Converts between the owner's state and the records of the metadata log. */
+/** Rebuilds the owner's state from the records of the metadata log. */
 final class OwnerRecovery {
-    private static final int MAX_CHUNKS_PER_RECORD = 1024;
-
     private final NodeContext context;
     private final OwnerIdentity identity;
     private final SessionTable sessions;
@@ -78,34 +72,6 @@ final class OwnerRecovery {
         }
     }
 
-    void writeSnapshot(Consumer<LogRecord> output) {
-        output.accept(identity.toRecord());
-        for (Session session : sessions.getSessions()) {
-            output.accept(session.toRecord());
-            session.getFiles().values().forEach(file -> writeFile(file, output));
-            // Replaying the files counts their bytes as written again.
-            output.accept(session.toRecord());
-        }
-    }
-
-    private static void writeFile(OwnedFile file, Consumer<LogRecord> output) {
-        List<Chunk> batch = new ArrayList<>();
-        for (Chunk chunk : file.getChunks()) {
-            if (chunk.getStripe() == null || chunk.getLocation() instanceof Location.Staged || chunk.isDiscarded()) {
-                batch.add(chunk);
-            }
-            if (batch.size() == MAX_CHUNKS_PER_RECORD) {
-                output.accept(file.toRecord(batch));
-                batch.clear();
-            }
-        }
-        output.accept(file.toRecord(batch));
-        file.getParityChunks()
-                .values()
-                .forEach(parity ->
-                        output.accept(requireNonNull(parity.getStripe()).toRecord()));
-    }
-
     private void restoreChunk(Chunk chunk) {
         if (chunk.isDiscarded()) {
             return;
@@ -135,18 +101,13 @@ final class OwnerRecovery {
     }
 
     private static Chunk applyChunkState(OwnedFile file, LogRecord.ChunkState state) {
-        while (file.getChunks().size() <= state.index()) {
-            file.getChunks().add(new Chunk(file, file.getChunks().size()));
-        }
-        Chunk chunk = state.index() >= 0
-                ? file.getChunks().get(state.index())
-                : file.getParityChunks().computeIfAbsent(state.index(), index -> new Chunk(file, index));
+        Chunk chunk = file.getOrCreateChunk(state.index());
         chunk.setChecksum(state.checksum());
         chunk.setEncoding(state.encoding());
         if (state.location() instanceof Location.Discarded) {
             chunk.clearLocation();
             chunk.setLength(state.length());
-            file.getParityChunks().remove(state.index());
+            file.removeParity(state.index());
         } else {
             chunk.update(state.length(), state.location());
         }

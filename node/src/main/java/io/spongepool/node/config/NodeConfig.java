@@ -16,6 +16,9 @@ import java.util.Set;
 
 /** A node's validated configuration, with the automatic values resolved. Immutable. */
 public final class NodeConfig implements CoreSettings {
+    /** The heap that a node takes without any file or chunk. */
+    private static final long BASE_HEAP_BYTES = 24 << 20;
+
     public static final String DEFAULT_FILE = "/etc/spongepool/node.properties";
 
     /** Below this pool size, the automatic staging and buffer sizes shrink in proportion. */
@@ -192,7 +195,11 @@ public final class NodeConfig implements CoreSettings {
     /** The old generation is two thirds of the heap, and a nearly full one makes collections frequent. */
     @Override
     public long getMetadataBytes() {
-        return Runtime.getRuntime().maxMemory() / 5 * 2;
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        // The budget's estimates assume compressed pointers. Seven tenths fit in the serial collector's old generation.
+        return System.getProperty("java.vm.compressedOopsMode") == null
+                ? heapBytes / 5 * 2
+                : Math.max(heapBytes / 5 * 2, (heapBytes - BASE_HEAP_BYTES) / 10 * 7);
     }
 
     @Override

@@ -35,6 +35,9 @@ final class LogFile implements AutoCloseable {
     private int capacity;
     private int length = HEADER_BYTES;
 
+    /** The bytes of discarded records that the mirror still has. */
+    private int staleMirrorBytes;
+
     /** Maps the largest possible file, so that growth needs no new mapping. */
     LogFile(MemoryDirectory directory, Path path) throws IOException {
         this.path = path;
@@ -151,6 +154,15 @@ final class LogFile implements AutoCloseable {
         }
     }
 
+    /** Frees up to {@code maxBytes} of the discarded records' mirror, and returns whether none is left. */
+    boolean tryShrinkMirror(int maxBytes) {
+        if (staleMirrorBytes > 0) {
+            staleMirrorBytes = Math.max(0, staleMirrorBytes - maxBytes);
+            file.resizeMirror(length + staleMirrorBytes);
+        }
+        return staleMirrorBytes == 0;
+    }
+
     void shrinkCapacity(int newCapacity) throws IOException {
         if (newCapacity < capacity) {
             capacity = newCapacity;
@@ -161,8 +173,8 @@ final class LogFile implements AutoCloseable {
     /** Discards all records. */
     void markStandby() {
         file.storeLong(COMMIT_OFFSET, STANDBY);
+        staleMirrorBytes = Math.max(staleMirrorBytes, length);
         length = HEADER_BYTES;
-        file.resizeMirror(length);
     }
 
     /** Discards all records, and notes that the other file has {@code generation}, so that its loss is detected. */

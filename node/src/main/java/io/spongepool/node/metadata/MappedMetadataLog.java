@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The metadata log in two mapped tmpfs files: appends go to the active one, and compaction fills the standby.
  *
- * <p>Live state may grow only while both files have room for twice the log's length and a margin. A record that frees
- * is shorter than the one that it cancels, and a snapshot is at most twice as long as the log, so neither needs new
+ * <p>Live state may grow only while both files have room for the log's length, as much again up to {@link #MAX_SPARE_BYTES}, and a margin.
+ * The records with which one core task frees chunks fit in that, and so does a snapshot, so neither needs new
  * space. See journal/design/metadata-log.md.
  */
 public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
@@ -39,6 +39,15 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private static final int MIN_INTERVAL_BYTES = 128 << 10;
     private static final int INITIAL_CAPACITY_BYTES = 2 * MIN_INTERVAL_BYTES + BASE_MARGIN_BYTES;
     private static final int PREFERRED_INTERVAL_BYTES = 4 << 20;
+
+    /** A snapshot is longer than its log by at most one record for each session, or 10 MiB. */
+    private static final int MAX_SPARE_BYTES = 32 << 20;
+
+    /** Bounds the time of one allocation or truncation on the core executor. */
+    private static final int MAX_RESIZE_BYTES = 8 << 20;
+
+    private static final int STEP_CHUNK_COUNT = 2048;
+    private static final int BATCH_BYTES = 32 << 10;
     private static final long GROWTH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final long marginBytes;
@@ -49,6 +58,10 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     private GarbageCounter garbage = new GarbageCounter();
     private Consumer<LogRecord> listener = record -> {};
     private long compactionLength;
+
+    /** {@link #compactionLength} rises to this as far as there is space. */
+    private long plannedCompactionLength;
+
     private long growthRetryNanos = System.nanoTime();
     private boolean growthFailed;
     private boolean closed;
@@ -89,6 +102,7 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
                 active.commitGeneration(0);
             }
             files.get(0).markSuperseded(active.getGeneration());
+            files.get(0).tryShrinkMirror(LogFile.MAX_BYTES);
             for (LogFile file : files) {
                 file.ensureCapacity(INITIAL_CAPACITY_BYTES);
             }
@@ -143,6 +157,9 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         } catch (IOException e) {
             throw createOverflowException(e);
         }
+        if (active.getLength() >= compactionLength && compactionLength < plannedCompactionLength) {
+            extendInterval();
+        }
         listener.accept(record);
     }
 
@@ -159,35 +176,10 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
     }
 
     @Override
-    public void compact(Consumer<Consumer<LogRecord>> snapshot) {
+    public Compaction startCompaction() {
         checkOpen();
-        LogFile target = standby;
-        RecordEncoder newEncoder = new RecordEncoder(List.of());
-        GarbageCounter newGarbage = new GarbageCounter();
-        boolean first = started == null;
-        target.markStandby();
-        snapshot.accept(record -> {
-            ByteBuffer bytes = newEncoder.encodeRecord(record);
-            newGarbage.countRecord(record, bytes.remaining());
-            if (record instanceof LogRecord.Started latest) {
-                started = latest;
-            }
-            if (first) {
-                listener.accept(record);
-            }
-            try {
-                target.writeRecord(bytes);
-            } catch (IOException e) {
-                throw createOverflowException(e);
-            }
-        });
-        target.commitGeneration(active.getGeneration() + 1);
-        active.markSuperseded(target.getGeneration());
-        standby = active;
-        active = target;
-        encoder = newEncoder;
-        garbage = newGarbage;
-        planNextCompaction();
+        standby.markStandby();
+        return new StandbyWriter();
     }
 
     @Override
@@ -199,28 +191,34 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
         }
     }
 
-    /** Sizes the files for the appends until the next compaction, which comes sooner if tmpfs lacks the space. */
+    /** The next compaction comes sooner if tmpfs lacks the space for the appends until then. */
     private void planNextCompaction() {
         long length = active.getLength();
-        long intervalBytes =
-                Math.max(MIN_INTERVAL_BYTES, Math.max(length / 2, Math.min(4 * length, PREFERRED_INTERVAL_BYTES)));
-        long plannedLength = length + intervalBytes + MIN_INTERVAL_BYTES;
-        if (getLengthLimit() < plannedLength) {
-            reserveSpace(plannedLength);
-        } else if (getLengthLimit() > plannedLength * 3 / 2) {
-            shrinkFiles((int) getRequiredCapacity(plannedLength));
+        long intervalBytes = Math.max(
+                Math.max(MIN_INTERVAL_BYTES, Math.min(4 * length, PREFERRED_INTERVAL_BYTES)),
+                Math.max(Math.min(length / 2, MAX_SPARE_BYTES), length / 8));
+        plannedCompactionLength = length + intervalBytes;
+        extendInterval();
+        compactionLength =
+                Math.max(compactionLength, length + Math.min(length + BASE_MARGIN_BYTES, MAX_SPARE_BYTES) / 16);
+    }
+
+    private void extendInterval() {
+        long nextLength = Math.min(plannedCompactionLength, (long) active.getLength() + MAX_RESIZE_BYTES / 2);
+        if (getLengthLimit() < nextLength + MIN_INTERVAL_BYTES && !reserveSpace(nextLength + MIN_INTERVAL_BYTES)) {
+            plannedCompactionLength = 0;
         }
-        long spareBytes = getLengthLimit() - MIN_INTERVAL_BYTES - length;
-        compactionLength = length + Math.max(Math.min(intervalBytes, spareBytes), (length + BASE_MARGIN_BYTES) / 16);
+        compactionLength = Math.min(nextLength, getLengthLimit() - MIN_INTERVAL_BYTES);
     }
 
     /** Returns the length up to which live state may grow without more space. */
     private long getLengthLimit() {
-        return ((long) Math.min(active.getCapacity(), standby.getCapacity()) - marginBytes) / 2;
+        long usableBytes = Math.min(active.getCapacity(), standby.getCapacity()) - marginBytes;
+        return Math.max(usableBytes / 2, usableBytes - MAX_SPARE_BYTES);
     }
 
     private long getRequiredCapacity(long length) {
-        return 2 * length + marginBytes;
+        return length + Math.min(length, MAX_SPARE_BYTES) + marginBytes;
     }
 
     private boolean reserveSpace(long length) {
@@ -261,5 +259,86 @@ public final class MappedMetadataLog implements MetadataLog, AutoCloseable {
 
     private static UncheckedIOException createOverflowException(IOException cause) {
         return new UncheckedIOException("The metadata log exceeded its reserved space: " + cause.getMessage(), cause);
+    }
+
+    /** Fills the standby file, and makes it the active one. */
+    private final class StandbyWriter implements Compaction {
+        private final RecordEncoder newEncoder = new RecordEncoder(List.of());
+        private final GarbageCounter newGarbage = new GarbageCounter();
+        private final boolean first = started == null;
+
+        /** A write to the file for each record would take most of the time. */
+        private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
+
+        private boolean shrinking;
+
+        /** Without room to grow, appends cannot go on for the time of many steps. */
+        @Override
+        public int getStepChunkCount() {
+            return canGrow() ? STEP_CHUNK_COUNT : Integer.MAX_VALUE;
+        }
+
+        @Override
+        public void writeRecord(LogRecord record) {
+            ByteBuffer bytes = newEncoder.encodeRecord(record);
+            newGarbage.countRecord(record, bytes.remaining());
+            if (record instanceof LogRecord.Started latest) {
+                started = latest;
+            }
+            if (first) {
+                listener.accept(record);
+            }
+            if (bytes.remaining() > batch.remaining()) {
+                writeBatch();
+            }
+            if (bytes.remaining() > batch.remaining()) {
+                writeBytes(bytes);
+            } else {
+                batch.put(bytes);
+            }
+        }
+
+        private void writeBatch() {
+            writeBytes(batch.flip());
+            batch.clear();
+        }
+
+        private void writeBytes(ByteBuffer bytes) {
+            try {
+                standby.writeRecord(bytes);
+            } catch (IOException e) {
+                throw createOverflowException(e);
+            }
+        }
+
+        @Override
+        public void commit() {
+            writeBatch();
+            LogFile target = standby;
+            target.commitGeneration(active.getGeneration() + 1);
+            active.markSuperseded(target.getGeneration());
+            standby = active;
+            active = target;
+            encoder = newEncoder;
+            garbage = newGarbage;
+            planNextCompaction();
+            shrinking = getLengthLimit() > getPlannedLength() * 3 / 2;
+        }
+
+        @Override
+        public boolean tryFinish() {
+            if (shrinking) {
+                long requiredCapacity = getRequiredCapacity(getPlannedLength());
+                long nextCapacity = (long) Math.max(active.getCapacity(), standby.getCapacity()) - MAX_RESIZE_BYTES;
+                shrinking = nextCapacity > requiredCapacity;
+                shrinkFiles((int) Math.min(LogFile.MAX_BYTES, Math.max(nextCapacity, requiredCapacity)));
+            }
+            return standby.tryShrinkMirror(MAX_RESIZE_BYTES) && !shrinking;
+        }
+
+        private long getPlannedLength() {
+            return Math.max(Math.max(plannedCompactionLength, compactionLength), active.getLength())
+                    + MIN_INTERVAL_BYTES;
+        }
     }
 }

@@ -19,6 +19,8 @@ public final class SimulatedLog implements MetadataLog {
 
     private record FileState(Map<Integer, Location> locations, Map<Integer, List<Integer>> stripes) {}
 
+    private record HeldKey(long ownerId, long sequence) {}
+
     private record CopyKey(String address, long sequence) {}
 
     /** The tmpfs has no room for a larger log. */
@@ -30,8 +32,15 @@ public final class SimulatedLog implements MetadataLog {
     /** Runs when a commit adds a member to another rack that has one. It gets the member's previous location. */
     public Consumer<@Nullable Location> rackSharingListener = source -> {};
 
+    /** The chunks in one step of a compaction. */
+    public int stepChunkCount = Integer.MAX_VALUE;
+
     private final SimulatedNode node;
     private boolean compacting;
+
+    /** Whether this process has appended a record. */
+    private boolean appended;
+
     private final List<LogRecord> records = new ArrayList<>();
     private final Map<FileKey, FileState> files = new LinkedHashMap<>();
     private final Set<CopyKey> committedCopies = new HashSet<>();
@@ -77,12 +86,14 @@ public final class SimulatedLog implements MetadataLog {
 
     @Override
     public void replay(Consumer<LogRecord> consumer) {
+        appended = false;
         records.forEach(consumer);
     }
 
     @Override
     public void append(LogRecord record) {
         node.process.reachCrashPoint();
+        appended = true;
         applyRecord(record);
         node.process.reachCrashPoint();
     }
@@ -117,13 +128,46 @@ public final class SimulatedLog implements MetadataLog {
     }
 
     @Override
-    public void compact(Consumer<Consumer<LogRecord>> snapshot) {
+    public Compaction startCompaction() {
+        List<LogRecord> snapshot = new ArrayList<>();
+        return new Compaction() {
+            @Override
+            public int getStepChunkCount() {
+                return stepChunkCount;
+            }
+
+            @Override
+            public void writeRecord(LogRecord record) {
+                snapshot.add(record);
+            }
+
+            @Override
+            public void commit() {
+                replaceRecords(snapshot);
+            }
+
+            @Override
+            public boolean tryFinish() {
+                return true;
+            }
+        };
+    }
+
+    private void replaceRecords(List<LogRecord> snapshot) {
+        Set<HeldKey> expectedCopies = listHeldCopies();
         Map<FileKey, FileState> expectedFiles = new HashMap<>(files);
         records.clear();
         List.copyOf(files.keySet()).forEach(this::removeFile);
         compacting = true;
-        snapshot.accept(this::applyRecord);
+        snapshot.forEach(this::applyRecord);
         compacting = false;
+        // A snapshot in steps has the history of the files that it has passed. Only its final locations are committed.
+        files.values().forEach(file -> file.locations().values().forEach(location -> setCommitted(location, true)));
+        // The snapshot of a start lacks the copies that the disk has lost.
+        Violation.check(
+                !appended || expectedCopies.equals(listHeldCopies()),
+                "P6: a snapshot of {0} changes its held copies",
+                node.info);
         expectedFiles.forEach((key, expected) -> Violation.check(
                 expected.equals(files.get(key)) || node.dataLossAllowedUntilNanos >= node.queue.getNanos(),
                 "P6: a snapshot of {0} changes {1}",
@@ -131,6 +175,22 @@ public final class SimulatedLog implements MetadataLog {
                 key));
         maxSnapshotRecordCount = Math.max(maxSnapshotRecordCount, records.size());
         compactionThreshold = 2 * records.size() + 50;
+    }
+
+    private Set<HeldKey> listHeldCopies() {
+        Set<HeldKey> copies = new HashSet<>();
+        for (LogRecord record : records) {
+            if (record instanceof LogRecord.CopyStored stored) {
+                copies.add(new HeldKey(stored.ownerId(), stored.sequence()));
+            } else if (record instanceof LogRecord.CopyFreed freed && !freed.isLeaseDuration()) {
+                Violation.check(
+                        copies.remove(new HeldKey(freed.ownerId(), freed.sequence())),
+                        "P6: {0} frees the unlogged copy {1}",
+                        node.info,
+                        freed);
+            }
+        }
+        return copies;
     }
 
     void onDeleteSent(String address, long sequence) {
@@ -228,6 +288,9 @@ public final class SimulatedLog implements MetadataLog {
     }
 
     private void setCommitted(Location location, boolean committed) {
+        if (compacting) {
+            return;
+        }
         if (location instanceof Location.Remote remote) {
             CopyKey key = new CopyKey(remote.holder().address(), remote.sequence());
             Violation.check(

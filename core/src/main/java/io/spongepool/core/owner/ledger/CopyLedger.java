@@ -2,6 +2,7 @@ package io.spongepool.core.owner.ledger;
 
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.Trigger;
 import io.spongepool.core.log.Location;
@@ -42,6 +43,9 @@ public final class CopyLedger {
     private final List<Chunk> restagedChunks = new ArrayList<>();
     /** Other local chunks that must move: stripe members on tmpfs, and chunks that their disk has refused or has no room for. */
     private final Set<Chunk> misplacedChunks = new LinkedHashSet<>();
+
+    /** Stripe members on this node's disks. */
+    private final Set<Chunk> localMembers = new LinkedHashSet<>();
 
     private final Set<Chunk> colocatedChunks = new LinkedHashSet<>();
     private final Set<Stripe> rackSharingStripes = new LinkedHashSet<>();
@@ -93,6 +97,10 @@ public final class CopyLedger {
 
     public Set<Chunk> getMisplacedChunks() {
         return misplacedChunks;
+    }
+
+    public Set<Chunk> getLocalMembers() {
+        return localMembers;
     }
 
     public TierBytes getPlacedBytes() {
@@ -214,6 +222,9 @@ public final class CopyLedger {
         if (stripe != null
                 && !stripe.listRackSharingMembers(context.self.rack()).isEmpty()) {
             rackSharingStripes.add(stripe);
+        }
+        if (stripe != null && chunk.getLocation() instanceof Location.LocalDisk) {
+            localMembers.add(chunk);
         }
         if (chunk.getLocation() instanceof Location.Remote remote) {
             holders.getOrCreate(remote.holder()).getLease().addCopy(remote.sequence(), chunk);
@@ -345,6 +356,7 @@ public final class CopyLedger {
             holders.getOrCreate(remote.holder()).getLease().removeCopy(remote.sequence());
         } else if (chunk.getLocation() instanceof Location.LocalDisk slot) {
             capacity.getLocalMemory().removeSlot(slot.address());
+            localMembers.remove(chunk);
         }
         unprotectedFailures.remove(chunk);
         misplacedChunks.remove(chunk);
@@ -359,6 +371,7 @@ public final class CopyLedger {
             chargeStaging(session, sign * slot.capacity());
         } else if (location instanceof Location.LocalDisk slot && slot.cached()) {
             capacity.getLocalMemory().chargeBytes(sign * slotBytes);
+            session.chargeMetadata(sign * MetadataBudget.CACHED_CHUNK_BYTES);
             session.chargeMemory(sign * slotBytes);
         } else if (location instanceof Location.Remote remote && remote.inMemory()) {
             session.chargeMemory(sign * slotBytes);

@@ -14,7 +14,6 @@ import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.session.Chunk;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Renews the lease on each holder, and reconciles the holder's copies with the committed ones. */
@@ -23,6 +22,9 @@ public final class LeaseRenewer {
 
     /** The default lease of 45 s covers this interval, an outage of 40 s, and 2 s to connect again. */
     private static final long MAX_INTERVAL_NANOS = 3 * Durations.SECOND;
+
+    /** Further renewals wait for the next tick, which staggers them from then on. */
+    private static final int MAX_DIGESTED_COPIES_PER_TICK = 500_000;
 
     /** The ids of {@link RequestTable} are not negative, and the network uses -1. */
     private static final long IGNORED_REQUEST_ID = -2;
@@ -66,11 +68,14 @@ public final class LeaseRenewer {
         boolean searching = holders.getHolders().stream()
                 .anyMatch(holder -> holder.isUnreachableFor(RequestTable.CONTROL_TIMEOUT_NANOS, context)
                         && !holder.getLease().getCopies().isEmpty());
+        long digestedCount = 0;
         for (RemoteHolder holder : holders.getHolders()) {
             if (searching) {
                 holder.getLease().requestFirstReconciliation();
             }
-            if (holder.getLease().isRenewalDue(now, intervalNanos)) {
+            if (digestedCount < MAX_DIGESTED_COPIES_PER_TICK
+                    && holder.getLease().isRenewalDue(now, intervalNanos)) {
+                digestedCount += holder.getLease().getCopies().size();
                 holder.getLease().startRenewal(now, identity.peekSequence());
                 renewLease(holder, 0);
             } else if (holder.getLease().tryStartRepeat(now)) {
@@ -119,13 +124,14 @@ public final class LeaseRenewer {
         Stream.concat(inventory.sequences().stream(), inventory.unreliableSequences().stream())
                 .filter(sequence -> !holder.getLease().getCopies().containsKey(sequence))
                 .forEach(sequence -> resolveExtraCopy(holder, sequence, memorySequences.contains(sequence)));
-        new TreeMap<>(holder.getLease().getCopies().subMap(start, inventory.end())).forEach((sequence, chunk) -> {
+        for (Chunk chunk : holder.getLease().getCopies().listValues(start, inventory.end(), Integer.MAX_VALUE)) {
+            long sequence = chunk.getSequence();
             if (!heldSequences.contains(sequence)) {
                 ledger.markDamaged(chunk, chunk.getLocation());
             } else if (chunk.isInRemoteMemory() != memorySequences.contains(sequence)) {
                 ledger.commitInPlace(chunk, new Location.Remote(holder.getNode(), sequence, !chunk.isInRemoteMemory()));
             }
-        });
+        }
     }
 
     /** Each sequence number is sent to one holder only, so a holder that has another's copy is that holder. */

@@ -1,11 +1,9 @@
 package io.spongepool.core.owner.peer;
 
+import io.spongepool.core.common.CompactSortedMap;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.owner.session.Chunk;
-import java.util.Collections;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The copies that an owner has on one holder, and the state of their reconciliation. */
@@ -13,8 +11,7 @@ public final class HolderLease {
     private static final long FIRST_REPEAT_DELAY_NANOS = Durations.SECOND;
     private static final long REPEAT_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
 
-    private final NavigableMap<Long, Chunk> copies = new TreeMap<>();
-    private final NavigableMap<Long, Chunk> copiesView = Collections.unmodifiableNavigableMap(copies);
+    private final CompactSortedMap<Chunk> copies = new CompactSortedMap<>(Chunk::getSequence);
     /** The sequence numbers of puts that may still be committed. Reconciliation stays below the first. */
     private final NavigableSet<Long> unresolvedSequences = new TreeSet<>();
     /** The holder may have a copy that {@link #copies} lacks. */
@@ -37,9 +34,9 @@ public final class HolderLease {
     /** When to repeat the renewal, unless one has been answered by then. */
     private long repeatNanos = Long.MAX_VALUE;
 
-    /** Returns a view of the committed copies, by sequence number. */
-    public NavigableMap<Long, Chunk> getCopies() {
-        return copiesView;
+    /** Returns the committed copies, by sequence number. The caller must not change them. */
+    public CompactSortedMap<Chunk> getCopies() {
+        return copies;
     }
 
     public void startPut(long sequence) {
@@ -93,7 +90,7 @@ public final class HolderLease {
     /** Returns whether the holder has confirmed the copies below {@code sequenceMark} since that was allocated. */
     public boolean isReconciledAfter(long sequenceMark) {
         return reconciledSequenceLimit > sequenceMark
-                || (copies.lowerKey(sequenceMark) == null && unresolvedSequences.lower(sequenceMark) == null);
+                || (!copies.hasKeyBelow(sequenceMark) && unresolvedSequences.lower(sequenceMark) == null);
     }
 
     public void requestRenewal() {

@@ -46,7 +46,7 @@ public final class PayloadProber {
             return false;
         }
         return integrity.isVerifiedAfter(sequenceMark)
-                || holder.getLease().getCopies().lowerKey(sequenceMark) == null;
+                || !holder.getLease().getCopies().hasKeyBelow(sequenceMark);
     }
 
     public void requestVerification(RemoteHolder holder) {

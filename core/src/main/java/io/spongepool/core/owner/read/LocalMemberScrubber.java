@@ -6,12 +6,8 @@ import io.spongepool.core.common.VerificationSchedule;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.owner.ledger.CopyLedger;
 import io.spongepool.core.owner.session.Chunk;
-import io.spongepool.core.owner.session.OwnedFile;
-import io.spongepool.core.owner.session.Session;
-import io.spongepool.core.owner.session.SessionTable;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Consumer;
 
 /**
  * Verifies the stripe members that a repair or a drain has put on the owner itself, which no holder verifies: after a
@@ -19,7 +15,6 @@ import java.util.function.Consumer;
  */
 public final class LocalMemberScrubber {
     private final NodeContext context;
-    private final SessionTable sessions;
     private final CopyLedger ledger;
     private final Rebuilder rebuilder;
     private final VerificationSchedule schedule = new VerificationSchedule();
@@ -29,9 +24,8 @@ public final class LocalMemberScrubber {
     /** Starts at -1, so that the first tick verifies the restored members. */
     private int failedDirectoryCount = -1;
 
-    public LocalMemberScrubber(NodeContext context, SessionTable sessions, CopyLedger ledger, Rebuilder rebuilder) {
+    public LocalMemberScrubber(NodeContext context, CopyLedger ledger, Rebuilder rebuilder) {
         this.context = context;
-        this.sessions = sessions;
         this.ledger = ledger;
         this.rebuilder = rebuilder;
     }
@@ -40,7 +34,7 @@ public final class LocalMemberScrubber {
         int previousCount = failedDirectoryCount;
         failedDirectoryCount = context.environment.disk().countFailedDirectories();
         if (failedDirectoryCount > previousCount) {
-            forEachLocalMember(this::markIfInFailedDirectory);
+            ledger.getLocalMembers().forEach(this::markIfInFailedDirectory);
         }
         if (previousCount < 0) {
             requestVerification();
@@ -51,7 +45,7 @@ public final class LocalMemberScrubber {
     public void requestVerification() {
         if (schedule.isPassDue(context.getNanos())) {
             schedule.startPass(context.getNanos());
-            forEachLocalMember(pendingMembers::add);
+            pendingMembers.addAll(ledger.getLocalMembers());
             verifyNextMember();
         }
     }
@@ -105,18 +99,6 @@ public final class LocalMemberScrubber {
         if (member.getLocation() instanceof Location.LocalDisk slot
                 && context.environment.disk().isInFailedDirectory(slot.address())) {
             ledger.markDamaged(member, slot);
-        }
-    }
-
-    private void forEachLocalMember(Consumer<Chunk> action) {
-        for (Session session : sessions.getSessions()) {
-            for (OwnedFile file : session.getFiles().values()) {
-                file.forEachChunk(chunk -> {
-                    if (isLocalMember(chunk)) {
-                        action.accept(chunk);
-                    }
-                });
-            }
         }
     }
 

@@ -7,6 +7,7 @@ import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.ChunkEncoding;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.port.DiskStore;
 import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
@@ -32,7 +33,11 @@ public final class Chunk {
     /** Null if the stored bytes are the plaintext. For a staged chunk, it is that of the latest placement attempt. */
     private @Nullable ChunkEncoding encoding;
 
-    private Location location = NO_LOCATION;
+    /** The {@link Location}, or only the holder of a remote one, whose other parts follow. That saves an object for each chunk. */
+    private Object locationOrHolder = NO_LOCATION;
+
+    private long sequence;
+    private boolean inRemoteMemory;
 
     private @Nullable Stripe stripe;
 
@@ -45,7 +50,12 @@ public final class Chunk {
     public Chunk(OwnedFile file, int index) {
         this.file = file;
         this.index = index;
-        file.chargeMetadata(MetadataBudget.CHUNK_BYTES);
+        file.chargeMetadata(getChargedBytes());
+    }
+
+    /** Returns what the metadata budget counts for this chunk, apart from its encoding. */
+    public int getChargedBytes() {
+        return index == 0 || index == -1 ? MetadataBudget.FIRST_CHUNK_BYTES : MetadataBudget.CHUNK_BYTES;
     }
 
     public OwnedFile getFile() {
@@ -77,8 +87,8 @@ public final class Chunk {
     }
 
     public void setEncoding(@Nullable ChunkEncoding newEncoding) {
-        file.chargeMetadata((newEncoding == null ? 0 : newEncoding.getHeapBytes())
-                - (encoding == null ? 0 : encoding.getHeapBytes()));
+        file.chargeMetadata((newEncoding == null ? 0 : newEncoding.getChargedBytes())
+                - (encoding == null ? 0 : encoding.getChargedBytes()));
         encoding = newEncoding;
     }
 
@@ -107,7 +117,24 @@ public final class Chunk {
     }
 
     public Location getLocation() {
-        return location;
+        return locationOrHolder instanceof NodeInfo holder
+                ? new Location.Remote(holder, sequence, inRemoteMemory)
+                : (Location) locationOrHolder;
+    }
+
+    private void setLocation(Location location) {
+        if (location instanceof Location.Remote remote) {
+            locationOrHolder = remote.holder();
+            sequence = remote.sequence();
+        } else {
+            locationOrHolder = location;
+        }
+        inRemoteMemory = location.tier() == Tier.REMOTE_MEMORY;
+    }
+
+    /** Returns the sequence number of the latest remote location. */
+    public long getSequence() {
+        return sequence;
     }
 
     public @Nullable Stripe getStripe() {
@@ -144,16 +171,16 @@ public final class Chunk {
     }
 
     public boolean isInLocalMemory() {
-        return location.tier() == Tier.LOCAL_MEMORY;
+        return locationOrHolder instanceof Location location && location.tier() == Tier.LOCAL_MEMORY;
     }
 
     public boolean isInRemoteMemory() {
-        return location.tier() == Tier.REMOTE_MEMORY;
+        return inRemoteMemory;
     }
 
     /** Returns whether the copy has been freed for good, by a discard or with its file. */
     public boolean isDiscarded() {
-        return location instanceof Location.Discarded;
+        return locationOrHolder instanceof Location.Discarded;
     }
 
     /** Returns whether the task has given up this chunk or its file. The parity of an uncommitted stripe is included. */
@@ -166,7 +193,7 @@ public final class Chunk {
     }
 
     public Location.Staged getStagingSlot() {
-        return (Location.Staged) location;
+        return (Location.Staged) locationOrHolder;
     }
 
     public int getSlotBytes() {
@@ -181,6 +208,7 @@ public final class Chunk {
     public void update(int newLength, Location newLocation) {
         if (!isParity()) {
             Session session = file.getSession();
+            Location location = getLocation();
             session.setStoredBytes(
                     session.getStoredBytes().plus(location.tier(), -length).plus(newLocation.tier(), newLength));
             if (length == 0 || location instanceof Location.Staged) {
@@ -194,15 +222,18 @@ public final class Chunk {
             }
         }
         length = newLength;
-        location = newLocation;
+        setLocation(newLocation);
     }
 
     /** Takes a deleted or discarded chunk out of the session's stored bytes. Idempotent. */
     public void clearLocation() {
         if (!isParity() && !isDiscarded()) {
-            file.getSession().setStoredBytes(file.getSession().getStoredBytes().plus(location.tier(), -length));
+            file.getSession()
+                    .setStoredBytes(file.getSession()
+                            .getStoredBytes()
+                            .plus(getLocation().tier(), -length));
         }
-        location = DISCARDED;
+        setLocation(DISCARDED);
     }
 
     static List<LogRecord.ChunkState> toStates(List<Chunk> chunks) {
@@ -212,8 +243,8 @@ public final class Chunk {
                     chunk.index,
                     chunk.length,
                     chunk.checksum,
-                    chunk.location,
-                    chunk.location instanceof Location.Staged || chunk.isDiscarded() ? null : chunk.encoding));
+                    chunk.getLocation(),
+                    chunk.locationOrHolder instanceof Location.Staged || chunk.isDiscarded() ? null : chunk.encoding));
         }
         return states;
     }

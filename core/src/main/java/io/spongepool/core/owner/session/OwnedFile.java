@@ -9,6 +9,7 @@ import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A spill file: consecutive chunks of varying length, some of them members of stripes. */
+/** A spill file: consecutive chunks of varying length, some of them members of stripes. A worker can have millions of files with one chunk, so those have no collections. */
 public final class OwnedFile {
     public enum State {
         OPEN,
@@ -25,34 +26,43 @@ public final class OwnedFile {
         DELETED
     }
 
+    /** What a sealed file of one placed chunk does not need. */
+    private static final class Details {
+        /** Null with under two chunks. */
+        @Nullable
+        List<Chunk> chunks;
+
+        /** The parity chunks of committed stripes by their index, once there have been several. */
+        @Nullable
+        Map<Integer, Chunk> parityChunks;
+
+        /** Staged chunks that take no more bytes and are not being placed. */
+        final Deque<Chunk> readyChunks = new ArrayDeque<>(1);
+
+        /** The staged chunk that takes the next append. */
+        @Nullable
+        Chunk tail;
+
+        /** An append is being copied to staging. */
+        boolean appending;
+
+        /** Chunks below this offset do not wait for a full stripe. */
+        long flushOffset;
+
+        /** The number of leading chunks that are discarded. Later ones can be too. */
+        int discardedChunkCount;
+
+        /** The end of the last discarded chunk. No read may start below it. */
+        long readableOffset;
+    }
+
     private final Session session;
     private final long id;
-    private final List<Chunk> chunks = new ArrayList<>(1);
-
-    /** The parity chunks of committed stripes, by their index. */
-    private final Map<Integer, Chunk> parityChunks = new TreeMap<>();
-
-    /** Staged chunks that take no more bytes and are not being placed. */
-    private final Deque<Chunk> readyChunks = new ArrayDeque<>(1);
-
-    /** The staged chunk that takes the next append. */
-    private @Nullable Chunk tail;
-
-    /** An append is being copied to staging. */
-    private boolean appending;
-
+    private @Nullable Chunk onlyChunk;
+    private @Nullable Chunk onlyParity;
+    private @Nullable Details details;
     private State state = State.OPEN;
-    private long length;
     private long metadataBytes;
-
-    /** Chunks below this offset do not wait for a full stripe. */
-    private long flushOffset;
-
-    /** The number of leading chunks that are discarded. Later ones can be too. */
-    private int discardedChunkCount;
-
-    /** The end of the last discarded chunk. No read may start below it. */
-    private long readableOffset;
 
     /** When a chunk has last left staging in this process. */
     private long placementNanos = Durations.NEVER;
@@ -71,59 +81,145 @@ public final class OwnedFile {
         return id;
     }
 
+    /** The caller must not change the list, nor keep it while chunks are added. */
     public List<Chunk> getChunks() {
-        return chunks;
+        if (details != null && details.chunks != null) {
+            return details.chunks;
+        }
+        return onlyChunk == null ? List.of() : List.of(onlyChunk);
     }
 
-    public Map<Integer, Chunk> getParityChunks() {
-        return parityChunks;
+    /** Returns the parity chunks of committed stripes. */
+    public Collection<Chunk> getParityChunks() {
+        if (details != null && details.parityChunks != null) {
+            return details.parityChunks.values();
+        }
+        return onlyParity == null ? List.of() : List.of(onlyParity);
     }
 
+    /** Replaces the parity that has the same index. */
+    public void addParity(Chunk parity) {
+        if (details != null && details.parityChunks != null) {
+            details.parityChunks.put(parity.getIndex(), parity);
+        } else if (onlyParity == null || onlyParity.getIndex() == parity.getIndex()) {
+            onlyParity = parity;
+        } else {
+            getDetails().parityChunks =
+                    new TreeMap<>(Map.of(onlyParity.getIndex(), onlyParity, parity.getIndex(), parity));
+            onlyParity = null;
+        }
+    }
+
+    public void removeParity(int index) {
+        if (details != null && details.parityChunks != null) {
+            details.parityChunks.remove(index);
+        } else if (onlyParity != null && onlyParity.getIndex() == index) {
+            onlyParity = null;
+        }
+    }
+
+    /** For a replay. A negative {@code index} is that of a parity. */
+    public Chunk getOrCreateChunk(int index) {
+        if (index >= 0) {
+            while (getChunks().size() <= index) {
+                appendChunk();
+            }
+            return getChunks().get(index);
+        }
+        Chunk parity = details != null && details.parityChunks != null ? details.parityChunks.get(index) : onlyParity;
+        if (parity == null || parity.getIndex() != index) {
+            parity = new Chunk(this, index);
+            addParity(parity);
+        }
+        return parity;
+    }
+
+    /** The caller must not keep the queue beyond its task. */
     public Deque<Chunk> getReadyChunks() {
-        return readyChunks;
+        return getDetails().readyChunks;
     }
 
     public @Nullable Chunk getTail() {
-        return tail;
+        return details == null ? null : details.tail;
     }
 
     /** Adds a staged chunk, which becomes the tail. */
     public Chunk addChunk(int chunkLength, Location.Staged slot) {
         closeTail();
-        Chunk chunk = new Chunk(this, chunks.size());
-        chunk.setOffset(length);
+        long offset = getLength();
+        Chunk chunk = appendChunk();
+        chunk.setOffset(offset);
         chunk.update(chunkLength, slot);
-        chunks.add(chunk);
-        tail = chunk;
-        length += chunkLength;
+        getDetails().tail = chunk;
+        return chunk;
+    }
+
+    private Chunk appendChunk() {
+        Chunk chunk = new Chunk(this, getChunks().size());
+        if (details != null && details.chunks != null) {
+            details.chunks.add(chunk);
+        } else if (onlyChunk == null) {
+            onlyChunk = chunk;
+        } else {
+            getDetails().chunks = new ArrayList<>(List.of(onlyChunk, chunk));
+            onlyChunk = null;
+        }
         return chunk;
     }
 
     /** Adds {@code byteCount} to the tail, and returns it. */
     public Chunk extendTail(int byteCount) {
-        Chunk chunk = requireNonNull(tail);
+        Chunk chunk = requireNonNull(getTail());
         chunk.update(chunk.getLength() + byteCount, chunk.getLocation());
-        length += byteCount;
         return chunk;
     }
 
     /** Removes the ready chunks, which must be the last ones, so that their bytes can be added again. */
     public void removeReadyTail() {
-        while (!readyChunks.isEmpty()) {
-            Chunk chunk = readyChunks.removeLast();
-            chunks.remove(chunk.getIndex());
-            length -= chunk.getLength();
+        Details current = getDetails();
+        while (!current.readyChunks.isEmpty()) {
+            Chunk chunk = current.readyChunks.removeLast();
+            onlyChunk = null;
+            if (current.chunks != null) {
+                current.chunks.remove(chunk.getIndex());
+            }
             chunk.update(0, chunk.getLocation());
-            chargeMetadata(-MetadataBudget.CHUNK_BYTES);
+            chargeMetadata(-chunk.getChargedBytes());
         }
     }
 
-    /** Derives the offsets and the length from the replayed chunks. */
+    /** Derives the offsets from the replayed chunks. */
     public void restoreOffsets() {
-        for (Chunk chunk : chunks) {
-            chunk.setOffset(length);
-            length += chunk.getLength();
-            readableOffset = chunk.isDiscarded() ? length : readableOffset;
+        long offset = 0;
+        for (Chunk chunk : getChunks()) {
+            chunk.setOffset(offset);
+            offset += chunk.getLength();
+            if (chunk.isDiscarded()) {
+                getDetails().readableOffset = offset;
+            }
+        }
+    }
+
+    private Details getDetails() {
+        if (details == null) {
+            details = new Details();
+            chargeMetadata(MetadataBudget.FILE_DETAIL_BYTES);
+        }
+        return details;
+    }
+
+    /** Frees the heap that a sealed file of one chunk needs only while that waits in staging. */
+    public void releaseIdleState() {
+        if (details != null
+                && isSealed()
+                && details.chunks == null
+                && details.parityChunks == null
+                && details.readyChunks.isEmpty()
+                && details.tail == null
+                && !details.appending
+                && details.readableOffset == 0) {
+            details = null;
+            chargeMetadata(-MetadataBudget.FILE_DETAIL_BYTES);
         }
     }
 
@@ -133,34 +229,41 @@ public final class OwnedFile {
 
     public void recordPlacement(long nowNanos) {
         placementNanos = nowNanos;
+        releaseIdleState();
     }
 
     public long getReadableOffset() {
-        return readableOffset;
+        return details == null ? 0 : details.readableOffset;
     }
 
     /** Returns the index of the first chunk that is not discarded, or the number of chunks. */
     public int findFirstRetainedIndex() {
-        while (discardedChunkCount < chunks.size()
-                && chunks.get(discardedChunkCount).isDiscarded()) {
-            discardedChunkCount++;
+        if (details == null) {
+            return 0;
         }
-        return discardedChunkCount;
+        List<Chunk> chunks = getChunks();
+        while (details.discardedChunkCount < chunks.size()
+                && chunks.get(details.discardedChunkCount).isDiscarded()) {
+            details.discardedChunkCount++;
+        }
+        return details.discardedChunkCount;
     }
 
     /** Call it when {@code chunk} is discarded. */
     public void recordDiscard(Chunk chunk) {
         if (chunk.isParity()) {
-            parityChunks.remove(chunk.getIndex());
+            removeParity(chunk.getIndex());
         } else {
-            readableOffset = Math.max(readableOffset, chunk.getEndOffset());
+            getDetails().readableOffset = Math.max(getReadableOffset(), chunk.getEndOffset());
         }
     }
 
     /** Counts heap that is released with this file. */
     public void chargeMetadata(int bytes) {
-        metadataBytes += bytes;
-        session.chargeMetadata(bytes);
+        if (!isDeleted()) {
+            metadataBytes += bytes;
+            session.chargeMetadata(bytes);
+        }
     }
 
     long getMetadataBytes() {
@@ -168,16 +271,17 @@ public final class OwnedFile {
     }
 
     public void discardReadyChunks() {
-        readyChunks.clear();
-        tail = null;
+        getDetails().readyChunks.clear();
+        getDetails().tail = null;
     }
 
     public boolean isAppending() {
-        return appending;
+        return details != null && details.appending;
     }
 
     public void setAppending(boolean appending) {
-        this.appending = appending;
+        getDetails().appending = appending;
+        releaseIdleState();
     }
 
     public void setState(State state) {
@@ -185,15 +289,18 @@ public final class OwnedFile {
     }
 
     public long getLength() {
-        return length;
+        if (details != null && details.chunks != null && !details.chunks.isEmpty()) {
+            return details.chunks.get(details.chunks.size() - 1).getEndOffset();
+        }
+        return onlyChunk == null ? 0 : onlyChunk.getEndOffset();
     }
 
     public long getFlushOffset() {
-        return flushOffset;
+        return details == null ? 0 : details.flushOffset;
     }
 
     public void setFlushOffset(long flushOffset) {
-        this.flushOffset = flushOffset;
+        getDetails().flushOffset = flushOffset;
     }
 
     public boolean isSealed() {
@@ -205,14 +312,15 @@ public final class OwnedFile {
     }
 
     public void closeTail() {
-        if (tail != null) {
-            readyChunks.add(tail);
-            tail = null;
+        if (details != null && details.tail != null) {
+            details.readyChunks.add(details.tail);
+            details.tail = null;
         }
     }
 
     /** Returns the chunk that contains {@code offset}. */
     public Chunk findChunk(long offset) {
+        List<Chunk> chunks = getChunks();
         int low = 0;
         int high = chunks.size() - 1;
         while (low < high) {
@@ -227,8 +335,8 @@ public final class OwnedFile {
     }
 
     public void forEachChunk(Consumer<Chunk> action) {
-        chunks.forEach(action);
-        parityChunks.values().forEach(action);
+        getChunks().forEach(action);
+        getParityChunks().forEach(action);
     }
 
     public LogRecord toRecord(List<Chunk> changedChunks) {
@@ -242,6 +350,6 @@ public final class OwnedFile {
     public Failure createDiscardedFailure() {
         return new Failure(
                 Failure.Kind.INVALID_REQUEST,
-                "The task has discarded the bytes of file " + id + " below offset " + readableOffset);
+                "The task has discarded the bytes of file " + id + " below offset " + getReadableOffset());
     }
 }

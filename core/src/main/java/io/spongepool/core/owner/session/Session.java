@@ -4,6 +4,7 @@ import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.CompactSortedMap;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.LogRecord;
@@ -13,13 +14,10 @@ import io.spongepool.core.status.Text;
 import io.spongepool.protocol.GrantRequest;
 import io.spongepool.protocol.Tier;
 import io.spongepool.protocol.TierBytes;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The files and usage of one task attempt. */
@@ -28,7 +26,7 @@ public final class Session {
     private final SessionDescriptor descriptor;
 
     /** By id, which is the order in which the task has created them. Their first appends may arrive in another. */
-    private final Map<Long, OwnedFile> files = new TreeMap<>();
+    private final CompactSortedMap<OwnedFile> files = new CompactSortedMap<>(OwnedFile::getId);
 
     /** Files with staged chunks that should be placed now. */
     private final Set<OwnedFile> flushableFiles = new LinkedHashSet<>();
@@ -40,10 +38,10 @@ public final class Session {
     private long lastForcedFileId = Long.MAX_VALUE;
 
     /** Sealed files that have been neither read nor prefetched in the current pass, by id. */
-    private final Set<OwnedFile> unreadFiles = new TreeSet<>(Comparator.comparingLong(OwnedFile::getId));
+    private final Set<OwnedFile> unreadFiles = new FileSet();
 
-    /** Files that have been read to their end in the current pass, in that order. */
-    private final Set<OwnedFile> finishedFiles = new LinkedHashSet<>();
+    /** Files that have been read to their end in the current pass. */
+    private final FileSet finishedFiles = new FileSet();
 
     private final ByteCounter stagedBytes = new ByteCounter("session staging");
 
@@ -81,6 +79,7 @@ public final class Session {
     /** When an append has last waited for that part. Only {@link TotalQuota} uses it. */
     long revocationNanos = Durations.NEVER;
 
+    private boolean closed;
     private boolean attached;
     private boolean read;
     private long detachNanos;
@@ -105,7 +104,7 @@ public final class Session {
         return new ChunkCodec.KeyMaterial(descriptor.token(), ownerId);
     }
 
-    public Map<Long, OwnedFile> getFiles() {
+    public CompactSortedMap<OwnedFile> getFiles() {
         return files;
     }
 
@@ -135,7 +134,7 @@ public final class Session {
 
     /** A return to the file that was finished first starts another pass, in which the others are unread again. */
     public void recordRead(OwnedFile file) {
-        if (!finishedFiles.isEmpty() && finishedFiles.iterator().next().equals(file)) {
+        if (finishedFiles.isFirstAdded(file)) {
             finishedFiles.stream()
                     .filter(other -> other.getReadableOffset() == 0)
                     .forEach(unreadFiles::add);
@@ -284,17 +283,26 @@ public final class Session {
                                 + Text.formatMebibytes(metadataBytes) + "; use fewer files, or raise the node's -Xmx");
     }
 
-    void chargeMetadata(long delta) {
-        metadataBytes += delta;
-        metadata.chargeOwnBytes(delta);
+    public void chargeMetadata(long delta) {
+        if (!closed) {
+            metadataBytes += delta;
+            metadata.chargeOwnBytes(delta);
+        }
     }
 
-    void releaseAllMetadata() {
+    /** Returns whether the session has left its table. Its files may be yet to be released. */
+    public boolean isClosed() {
+        return closed;
+    }
+
+    void markClosed() {
         chargeMetadata(-metadataBytes);
+        closed = true;
     }
 
     public void chargeCleanCopy(Tier replacedTier, long delta) {
         cleanCopyBytes = cleanCopyBytes.plus(replacedTier, delta);
+        chargeMetadata(Long.signum(delta) * 2L * MetadataBudget.CACHED_CHUNK_BYTES);
         chargeMemory(delta);
     }
 

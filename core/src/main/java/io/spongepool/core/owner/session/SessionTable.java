@@ -4,6 +4,7 @@ import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.api.SpillService;
 import io.spongepool.core.common.ByteCounter;
+import io.spongepool.core.common.CompactSortedMap;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.log.LogRecord;
@@ -37,6 +38,9 @@ public final class SessionTable {
 
     /** A client gives up its node after 60 s. */
     private static final long RECONNECTION_NANOS = 60 * Durations.SECOND;
+
+    /** Bounds the time for which the end of a session occupies the core executor. */
+    private static final int MAX_RELEASED_CHUNKS_PER_STEP = 16_384;
 
     private final NodeContext context;
     private final Consumer<OwnedFile> fileReleaser;
@@ -115,7 +119,7 @@ public final class SessionTable {
     /** Removes a session without logging it or freeing its files. */
     public void remove(Session session) {
         sessions.remove(session.getDescriptor().id());
-        session.releaseAllMetadata();
+        session.markClosed();
     }
 
     public void close(Session session) {
@@ -124,8 +128,24 @@ public final class SessionTable {
             endedIds.add(session.getDescriptor().id());
         }
         context.appendRecord(new LogRecord.SessionClosed(session.getNumber()));
-        session.getFiles().values().forEach(fileReleaser);
-        session.getFiles().clear();
+        context.logWriter.setSessionIgnored(session.getNumber(), true);
+        releaseFiles(session);
+    }
+
+    /** Until its step, a file of the closed {@code session} stays as it is, but its changes are not logged. */
+    private void releaseFiles(Session session) {
+        CompactSortedMap<OwnedFile> files = session.getFiles();
+        for (int chunkCount = 0; !files.isEmpty(); ) {
+            if (chunkCount >= MAX_RELEASED_CHUNKS_PER_STEP) {
+                context.schedule(Durations.MILLISECOND, () -> releaseFiles(session));
+                return;
+            }
+            OwnedFile file = files.getFirstValue();
+            files.remove(file.getId());
+            chunkCount += 1 + file.getChunks().size();
+            fileReleaser.accept(file);
+        }
+        context.logWriter.setSessionIgnored(session.getNumber(), false);
         endListeners.forEach(listener -> listener.accept(session));
     }
 

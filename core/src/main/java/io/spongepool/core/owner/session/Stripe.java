@@ -9,17 +9,24 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Data chunks of one file and, last, their parity. No two members are placed in the same failure domain. */
 public final class Stripe {
-    private final List<Chunk> members;
+    private final Chunk firstMember;
+    private final Chunk parity;
+
+    /** Null if there are only those two, as in each small file. */
+    private final @Nullable List<Chunk> wideMembers;
 
     private Stripe(List<Chunk> members) {
-        this.members = List.copyOf(members);
+        firstMember = members.get(0);
+        parity = members.get(members.size() - 1);
+        wideMembers = members.size() == 2 ? null : List.copyOf(members);
     }
 
     public List<Chunk> getMembers() {
-        return members;
+        return wideMembers == null ? List.of(firstMember, parity) : wideMembers;
     }
 
     /** Makes {@code members} a stripe. */
@@ -40,15 +47,15 @@ public final class Stripe {
     }
 
     public void attachMembers() {
-        members.forEach(member -> member.setStripe(this));
+        getMembers().forEach(member -> member.setStripe(this));
     }
 
     public List<Chunk> getDataChunks() {
-        return members.subList(0, members.size() - 1);
+        return wideMembers == null ? List.of(firstMember) : wideMembers.subList(0, wideMembers.size() - 1);
     }
 
     public Chunk getParity() {
-        return members.get(members.size() - 1);
+        return parity;
     }
 
     /** Returns the offset in the file after the last data member. */
@@ -63,7 +70,7 @@ public final class Stripe {
     /** Returns the failure domains that have, or are about to have, a member other than {@code chunk}. */
     public FailureDomainSet getOccupiedDomains(Chunk chunk, NodeContext context, boolean racksSeparated) {
         FailureDomainSet domains = new FailureDomainSet(context, racksSeparated);
-        for (Chunk member : members) {
+        for (Chunk member : getMembers()) {
             if (member == chunk) {
                 continue;
             }
@@ -81,7 +88,7 @@ public final class Stripe {
     public List<Chunk> listRackSharingMembers(String ownRack) {
         Set<String> racks = new HashSet<>();
         List<Chunk> sharingMembers = new ArrayList<>();
-        for (Chunk member : members) {
+        for (Chunk member : getMembers()) {
             if (member.getLocation() instanceof Location.Remote remote
                     && !remote.holder().rack().equals(ownRack)
                     && !racks.add(remote.holder().rack())) {
@@ -94,7 +101,7 @@ public final class Stripe {
     /** Returns whether {@code chunk} is on the remote machine of another member, as after a change of machine.id or an upgrade. */
     public boolean sharesMachine(Chunk chunk, MachineTable machines) {
         if (chunk.getLocation() instanceof Location.Remote remote) {
-            for (Chunk member : members) {
+            for (Chunk member : getMembers()) {
                 if (member != chunk
                         && member.getLocation() instanceof Location.Remote other
                         && machines.resolveMachineId(other.holder())
@@ -114,7 +121,7 @@ public final class Stripe {
     public static LogRecord toRecord(List<Stripe> stripes) {
         OwnedFile file = stripes.get(0).getParity().getFile();
         List<Chunk> chunks = new ArrayList<>();
-        stripes.forEach(stripe -> chunks.addAll(stripe.members));
+        stripes.forEach(stripe -> chunks.addAll(stripe.getMembers()));
         return new LogRecord.StripeCommitted(file.getSession().getNumber(), file.getId(), Chunk.toStates(chunks));
     }
 }

@@ -24,6 +24,9 @@ final class ChunkEncoder {
     }
 
     private static final int PREFERRED_BLOCK_BYTES = 128 << 10;
+    /** Beyond the first TB, tags would be most of the metadata. */
+    private static final int LONG_BLOCK_BYTES = 1 << 20;
+
     private static final int PREFERRED_BLOCKS_PER_CHUNK = 16;
     /** A merge of 50 GB finds room for a block of each file even if a block is this fraction of its file. */
     private static final int BLOCKS_PER_LONG_FILE = 512;
@@ -114,7 +117,9 @@ final class ChunkEncoder {
     /** Short blocks cost metadata and CPU, but a merge of all the session's files must buffer a block of each. */
     private int chooseBlockBytes(OwnedFile file, int chunkLength) {
         long maxBytes = Math.max(PREFERRED_BLOCK_BYTES, context.settings.getChunkBytes() / PREFERRED_BLOCKS_PER_CHUNK);
-        if (context.metadata.getUsedBytes() > context.metadata.getLimitBytes() / 4) {
+        if (context.metadata.getUsedBytes() > context.metadata.getLimitBytes() / 2) {
+            return (int) Math.max(maxBytes, LONG_BLOCK_BYTES);
+        } else if (context.metadata.getUsedBytes() > context.metadata.getLimitBytes() / 4) {
             return (int) maxBytes;
         }
         long shareBytes = context.settings.getReadBufferBytes()

@@ -54,7 +54,7 @@ public final class StripePlacement {
 
     private void onMemberStored(Stripe stripe) {
         if (++storedCount == stripe.getMembers().size()) {
-            file.getParityChunks().put(stripe.getParity().getIndex(), stripe.getParity());
+            file.addParity(stripe.getParity());
             mover.commitMoves(stripe.getMembers(), stripe::toRecord);
             callback.onSuccess(stripe);
         }

@@ -3,7 +3,6 @@ package io.spongepool.core.owner.transfer;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.Payload;
-import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.PayloadCollector;
 import io.spongepool.core.owner.ledger.CopyLedger;
@@ -97,11 +96,11 @@ final class StripeSplit {
         }
         for (Stripe part : parts) {
             part.attachMembers();
-            file.getParityChunks().put(part.getParity().getIndex(), part.getParity());
+            file.addParity(part.getParity());
         }
         mover.commitMoves(parts.stream().map(Stripe::getParity).toList(), () -> Stripe.toRecord(parts));
         ledger.deleteChunk(stripe.getParity());
-        releaseMetadata(1);
+        releaseMetadata(stripe);
         callback.onSuccess(stripe);
     }
 
@@ -117,14 +116,12 @@ final class StripeSplit {
         if (!aborted) {
             aborted = true;
             parts.forEach(part -> mover.cancelMove(part.getParity(), failure));
-            releaseMetadata(parts.size());
+            parts.forEach(this::releaseMetadata);
             callback.onFailure(failure);
         }
     }
 
-    private void releaseMetadata(int parityCount) {
-        if (!file.isDeleted()) {
-            file.chargeMetadata(-parityCount * MetadataBudget.CHUNK_BYTES);
-        }
+    private void releaseMetadata(Stripe replaced) {
+        file.chargeMetadata(-replaced.getParity().getChargedBytes());
     }
 }
