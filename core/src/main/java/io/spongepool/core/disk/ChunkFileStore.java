@@ -336,6 +336,7 @@ public final class ChunkFileStore implements DiskStore {
     public void setExternalBytes(long bytes) {
         context.writer.setExternalBytes(bytes);
         context.spacesById.values().forEach(space -> space.setExternalBytes(bytes));
+        context.devicesById.values().forEach(device -> device.monitor.setTaskBytes(bytes));
     }
 
     @Override

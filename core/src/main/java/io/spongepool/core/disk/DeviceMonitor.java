@@ -72,6 +72,10 @@ final class DeviceMonitor {
     /** The part of the unwritten bytes that the kernel has presumably written. */
     private long flushedBytes;
 
+    private long taskBytes;
+    /** The part of {@link #taskBytes} to which no write of this device has been attributed. */
+    private long unattributedTaskBytes;
+
     private boolean busy;
     private long busyChangeNanos;
     private long sampledBusyNanos;
@@ -144,6 +148,12 @@ final class DeviceMonitor {
     /** Returns when another job last synced files or wrote at a substantial part of the device's rate. */
     long getLastForeignWriteNanos() {
         return lastForeignWriteNanos;
+    }
+
+    /** Sets the size of tasks' own files. The release budget already counts them, so their write-back is not another job's. */
+    void setTaskBytes(long bytes) {
+        unattributedTaskBytes = Math.min(bytes, unattributedTaskBytes + Math.max(0, bytes - taskBytes));
+        taskBytes = bytes;
     }
 
     void recordPacingDelay() {
@@ -297,8 +307,11 @@ final class DeviceMonitor {
         long unsubmittedBytes =
                 probed ? 0 : deviceWrittenBytes + deviceReadBytes - completedWriteBytes - completedReadBytes;
         unsubmittedBytesPerSecond = smoothRate(unsubmittedBytesPerSecond, unsubmittedBytes, intervalNanos);
+        long otherBytes = probed ? 0 : deviceWrittenBytes - ownBytes;
+        long taskWrittenBytes = Math.min(otherBytes, unattributedTaskBytes);
+        unattributedTaskBytes -= taskWrittenBytes;
         foreignWriteBytesPerSecond =
-                smoothRate(foreignWriteBytesPerSecond, probed ? 0 : deviceWrittenBytes - ownBytes, intervalNanos);
+                smoothRate(foreignWriteBytesPerSecond, otherBytes - taskWrittenBytes, intervalNanos);
         flushesPerSecond = smoothRate(flushesPerSecond, counters.flushCount() - previous.flushCount(), intervalNanos);
     }
 

@@ -186,6 +186,6 @@ public interface DiskStore extends ChunkStore {
     /** Returns whether other jobs are using the disks, so that optional writes would slow them. */
     boolean isContended();
 
-    /** Returns whether other jobs have written to the disks in the last minutes. */
+    /** Returns whether other jobs have written to the disks in the last minutes. Tasks' own files do not count. */
     boolean hasOtherWriters();
 }

@@ -30,6 +30,28 @@ class DeviceMonitorTest {
         assertThat(monitor.getBytesPerSecond()).isEqualTo(idleBytesPerSecond).isGreaterThan(15L * MIB);
     }
 
+    @Test
+    void attributesOnlyWritesBeyondTaskFilesToOtherJobs() {
+        runDevice(5, 16 * MIB, 0);
+        monitor.setTaskBytes(32 * MIB);
+        runDevice(2, 0, 16 * MIB);
+        assertThat(monitor.getLastForeignWriteNanos()).isEqualTo(Durations.NEVER);
+
+        monitor.setTaskBytes(32 * MIB);
+        runDevice(1, 0, 16 * MIB);
+        assertThat(monitor.getLastForeignWriteNanos()).isEqualTo(nanos);
+    }
+
+    @Test
+    void attributesNoWritesToDeletedTaskFiles() {
+        runDevice(5, 16 * MIB, 0);
+        monitor.setTaskBytes(32 * MIB);
+        monitor.setTaskBytes(0);
+        runDevice(1, 0, 16 * MIB);
+
+        assertThat(monitor.getLastForeignWriteNanos()).isEqualTo(nanos);
+    }
+
     private void runDevice(int seconds, int ownBytesPerSecond, int foreignBytesPerSecond) {
         monitor.setBusy(nanos, ownBytesPerSecond > 0);
         for (int index = 0; index < seconds * SAMPLES_PER_SECOND; index++) {
