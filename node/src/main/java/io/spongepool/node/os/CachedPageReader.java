@@ -45,13 +45,23 @@ public final class CachedPageReader {
         Arguments arguments = ARGUMENTS.get();
         // For a missing page, RWF_NOWAIT still submits a read, which blocks while the disk's queue is full.
         long result = countPages(descriptor, offset, length, arguments);
-        long pageCount = (offset + length - 1) / MemoryMapping.PAGE_BYTES - offset / MemoryMapping.PAGE_BYTES + 1;
-        if (result == 0 && arguments.bytes.getLong(COUNTERS_OFFSET) == pageCount) {
+        if (result == 0 && hasAllPages(offset, length, arguments)) {
             arguments.bytes.putLong(0, targetAddress);
             result = Libc.syscall(SYS_PREADV2, descriptor, arguments.address, 1, offset, 0, RWF_NOWAIT);
         }
         supported = result >= 0 || Native.getLastError() == NativeFile.EAGAIN;
         return result == length;
+    }
+
+    /** Returns whether all pages of a non-empty range are known to be cached or being read. */
+    static boolean isRangeCached(NativeFile file, long offset, int length) {
+        Arguments arguments = ARGUMENTS.get();
+        return countPages(file.descriptor, offset, length, arguments) == 0 && hasAllPages(offset, length, arguments);
+    }
+
+    private static boolean hasAllPages(long offset, int length, Arguments arguments) {
+        long pageCount = (offset + length - 1) / MemoryMapping.PAGE_BYTES - offset / MemoryMapping.PAGE_BYTES + 1;
+        return arguments.bytes.getLong(COUNTERS_OFFSET) == pageCount;
     }
 
     /** Returns the dirty pages of a non-empty range that are not yet submitted to the device, or -1 if unknown. */

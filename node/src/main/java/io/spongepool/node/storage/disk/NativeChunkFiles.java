@@ -16,6 +16,7 @@ import io.spongepool.node.os.DirtyPageFinder;
 import io.spongepool.node.os.ErrnoException;
 import io.spongepool.node.os.MemoryMapping;
 import io.spongepool.node.os.NativeFile;
+import io.spongepool.node.os.ResidencySampler;
 import io.spongepool.node.os.ThreadReadCounter;
 import io.spongepool.node.runtime.WorkBatcher;
 import io.spongepool.node.storage.Directories;
@@ -440,13 +441,21 @@ final class NativeChunkFiles implements ChunkFiles, AutoCloseable {
 
     @Override
     public void findResidentPages(long chunkFileId, int[] offsets, Callback<boolean[]> callback) {
-        startCall(droppers, createResidencyCall(chunkFileId, offsets), callback);
+        Call<boolean[]> call = createCall(
+                chunkFileId,
+                Mode.READ,
+                file -> ResidencySampler.findResidentPages(file, offsets, DiskAddress.MAX_CHUNK_FILE_BYTES));
+        startCall(droppers, call, callback);
     }
 
     @Override
     public boolean isResident(long chunkFileId, int offset) {
         try {
-            return createResidencyCall(chunkFileId, new int[] {offset}).run()[0];
+            return createCall(
+                            chunkFileId,
+                            Mode.READ,
+                            file -> file.findCachedPages(new int[] {offset}, DiskAddress.MAX_CHUNK_FILE_BYTES))
+                    .run()[0];
         } catch (IOException e) {
             return false;
         }
@@ -554,11 +563,6 @@ final class NativeChunkFiles implements ChunkFiles, AutoCloseable {
         } else {
             file.syncData();
         }
-    }
-
-    private Call<boolean[]> createResidencyCall(long chunkFileId, int[] offsets) {
-        return createCall(
-                chunkFileId, Mode.READ, file -> file.findCachedPages(offsets, DiskAddress.MAX_CHUNK_FILE_BYTES));
     }
 
     private Call<Boolean> createAction(long chunkFileId, Mode mode, FileAction action) {

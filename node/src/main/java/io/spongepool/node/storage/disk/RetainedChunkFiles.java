@@ -60,7 +60,7 @@ final class RetainedChunkFiles {
     }
 
     boolean containsChunkFile(long id) {
-        return !listFiles(id).isEmpty();
+        return blocksById.containsKey(id) || overflowById.containsKey(id);
     }
 
     /** Frees the copies outside {@code ranges}. */

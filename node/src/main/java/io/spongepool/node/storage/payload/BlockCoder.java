@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.DataFormatException;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each block through compression and the cipher while it is in the CPU cache. Not thread-safe. */
 final class BlockCoder {
@@ -23,13 +24,21 @@ final class BlockCoder {
     private ByteBuffer firstScratch = ByteBuffer.allocateDirect(0);
     private ByteBuffer secondScratch = firstScratch;
 
+    /** Identifies the session of the last encoding. */
+    private ChunkCodec.@Nullable KeyMaterial lastKey;
+
     BlockCoder(ByteBufAllocator allocator) {
         this.allocator = allocator;
     }
 
     List<ChunkCodec.Output> encodeChunks(List<ChunkCodec.Input> inputs, ChunkCodec.Options options) {
         reserveScratch(options.blockBytes());
-        compressor.resetBackoff();
+        if (options.key() != null && options.key().equals(lastKey)) {
+            compressor.limitBackoff();
+        } else {
+            compressor.resetBackoff();
+        }
+        lastKey = options.key();
         List<ChunkCodec.Output> outputs = new ArrayList<>(inputs.size() + 1);
         if (!options.addParity()) {
             for (ChunkCodec.Input input : inputs) {

@@ -16,6 +16,7 @@ final class BlockCompressor {
 
     private static final int BACKOFF_FACTOR = 4;
     private static final int MAX_BACKOFF_BYTES = 4 << 20;
+    private static final int MAX_INHERITED_SKIP_BYTES = 1 << 20;
     /** A failed attempt costs about as much as one on this many bytes, even if the block is shorter. */
     private static final int MIN_BACKOFF_BYTES = 64 << 10;
 
@@ -32,6 +33,11 @@ final class BlockCompressor {
     void resetBackoff() {
         backoffBytes = 0;
         skipBytes = 0;
+    }
+
+    /** Keeps the failed attempts for the next chunks of the same session, which may be of another file. */
+    void limitBackoff() {
+        skipBytes = Math.min(skipBytes, MAX_INHERITED_SKIP_BYTES);
     }
 
     /** Returns the start of {@code output} with the compressed {@code block}, or {@code block} if that does not pay. */

@@ -13,6 +13,9 @@ final class ParityMath {
     /** This many inputs take one pass, which has half of the loads and an eighth of the stores of separate passes. */
     private static final int GROUP_SIZE = 8;
 
+    /** From this count on, a padded group is faster than separate passes. */
+    private static final int MIN_GROUP_SIZE = 4;
+
     private ParityMath() {}
 
     static int computeChecksum(ByteBuf buffer) {
@@ -30,9 +33,11 @@ final class ParityMath {
             maxLength = Math.max(maxLength, input.readableBytes());
         }
         ByteBuf parity = allocator.directBuffer(maxLength, maxLength);
-        int groupLength = inputs.size() < GROUP_SIZE ? 0 : writeGroupPrefix(parity, inputs.subList(0, GROUP_SIZE));
+        // Two copies of an input cancel out, so a group is padded with pairs, and an odd input gets a pass of its own.
+        int groupSize = Math.min(GROUP_SIZE, inputs.size() & -2);
+        int groupLength = inputs.size() < MIN_GROUP_SIZE ? 0 : writeGroupPrefix(parity, inputs.subList(0, groupSize));
         for (int index = 0; index < inputs.size(); index++) {
-            addInput(parity, inputs.get(index), index < GROUP_SIZE ? groupLength : 0);
+            addInput(parity, inputs.get(index), index < groupSize ? groupLength : 0);
         }
         return parity;
     }
@@ -42,7 +47,7 @@ final class ParityMath {
         long[] addresses = new long[GROUP_SIZE];
         int length = parity.hasMemoryAddress() ? parity.capacity() : 0;
         for (int index = 0; index < GROUP_SIZE; index++) {
-            ByteBuf input = group.get(index);
+            ByteBuf input = group.get(index < group.size() ? index : 0);
             length = input.hasMemoryAddress() ? Math.min(length, input.readableBytes() & -Long.BYTES) : 0;
             if (length == 0) {
                 return 0;

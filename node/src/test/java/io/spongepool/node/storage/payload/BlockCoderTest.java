@@ -78,6 +78,19 @@ class BlockCoderTest {
                 .hasSizeLessThan(plaintext.length / 3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 1048576", "4, 0"})
+    void skipsAtMostOneMebibyteAfterIncompressibleChunksOfTheSameSession(long ownerId, int expectedSkippedBytes) {
+        int blockBytes = 64 << 10;
+        consumeBytes(encodeChunk(
+                StoreDriver.createBytes(2 << 20, 1), 1, new ChunkCodec.Options(blockBytes, true, KEY, false)));
+        ChunkCodec.KeyMaterial key = new ChunkCodec.KeyMaterial(KEY.token(), ownerId);
+
+        assertThat(consumeBytes(
+                        encodeChunk(new byte[2 << 20], 2, new ChunkCodec.Options(blockBytes, true, key, false))))
+                .hasSizeBetween(expectedSkippedBytes, expectedSkippedBytes + 4096);
+    }
+
     /** The JDK's provider, given only the documented key and nonce, is independent of the code under test. */
     @Test
     void matchesDocumentedCipher() throws GeneralSecurityException {
