@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
             StatusCommand.class,
             SessionsCommand.class,
             EndSessionCommand.class,
+            AssignTenantCommand.class,
             DismissCommand.class,
             ReclaimCommand.class,
             LendCommand.class,

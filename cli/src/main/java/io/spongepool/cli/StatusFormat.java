@@ -15,6 +15,7 @@ import io.spongepool.node.admin.StatusReport.Cluster;
 import io.spongepool.node.admin.StatusReport.NodeRow;
 import io.spongepool.node.admin.StatusReport.ProblemRow;
 import io.spongepool.node.admin.StatusReport.SessionRow;
+import io.spongepool.node.admin.TenantRow;
 import io.spongepool.protocol.Tier;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,11 +26,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a status report for a terminal. */
 final class StatusFormat {
     private static final int ID_PREFIX_LENGTH = 12;
     private static final int MAX_TASK_NAME_LENGTH = 72;
+    private static final int MAX_TENANT_LENGTH = 48;
 
     private StatusFormat() {}
 
@@ -40,6 +43,7 @@ final class StatusFormat {
         sections.add(formatProblems(report, maxRowCount));
         if (cluster != null) {
             sections.add(formatTiers(cluster));
+            sections.add(formatTenants(cluster, maxRowCount));
             sections.add(formatNodes(cluster, report.problems(), maxRowCount));
         }
         Stream<SessionRow> otherSessions = Stream.ofNullable(cluster)
@@ -137,6 +141,26 @@ final class StatusFormat {
                 .formatRows(List.of(Tier.values()), Integer.MAX_VALUE);
     }
 
+    private static String formatTenants(Cluster cluster, int maxRowCount) {
+        return new Table<TenantRow>()
+                .addText("TENANT", tenant -> formatTenant(tenant.name()))
+                .addNumber("SESSIONS", TenantRow::sessionCount)
+                .addNumber("WEIGHT", TenantRow::weight)
+                .addSize("MEMORY", TenantRow::memoryBytes)
+                .addNumber("MEMORY LIMIT", tenant -> formatLimit(tenant.memoryLimitBytes()))
+                .addSize("STORED", tenant -> tenant.storedBytes().getTotal())
+                .addNumber("TOTAL LIMIT", tenant -> formatLimit(tenant.totalLimitBytes()))
+                .formatRows(cluster.tenants(), maxRowCount);
+    }
+
+    private static String formatTenant(String tenant) {
+        return tenant.isEmpty() ? "unknown" : Text.truncateText(tenant, MAX_TENANT_LENGTH);
+    }
+
+    private static String formatLimit(@Nullable Long bytes) {
+        return bytes == null ? "none" : formatSize(bytes);
+    }
+
     private static String formatNodes(Cluster cluster, List<ProblemRow> problems, int maxRowCount) {
         Set<String> nodesWithProblems = problems.stream().map(ProblemRow::node).collect(Collectors.toSet());
         // Nodes that need attention come first, so that a truncated table still shows them.
@@ -167,6 +191,7 @@ final class StatusFormat {
                                         0,
                                         Math.min(ID_PREFIX_LENGTH, session.id().length())))
                 .addText("NODE", SessionRow::node)
+                .addText("TENANT", session -> formatTenant(session.tenant()))
                 .addNumber("UID", SessionRow::userId)
                 .addNumber("PID", SessionRow::processId)
                 .addNumber("FILES", SessionRow::fileCount);

@@ -1,12 +1,14 @@
 package io.spongepool.cli;
 
 import io.spongepool.core.admin.NodeStatus;
+import io.spongepool.core.api.TenantPolicy;
 import io.spongepool.core.membership.ClusterView;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.Roster;
 import io.spongepool.core.message.SilentMember;
+import io.spongepool.core.message.TenantUsage;
 import io.spongepool.core.status.Build;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Problem;
@@ -24,12 +26,30 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** The status of 1,000 nodes, of which a few have problems. Its figures change with every report. */
+/** The status of many nodes in racks of 40, of which a few have problems. Its figures change with every report. */
 final class GeneratedCluster implements StatusSource {
-    private static final int NODE_COUNT = 1000;
     private static final int DOWN_INDEX = 77;
+    private static final List<String> TENANTS = List.of(
+            "queue:root.adhoc",
+            "queue:root.reports",
+            "queue:root.etl",
+            "namespace:analytics",
+            "namespace:ml-training",
+            "queue:root.default",
+            "user:1000",
+            "user:1001",
+            "team:<img src=x onerror=alert(1)>",
+            "user:1002",
+            "user:1003",
+            "user:1004",
+            "user:1005");
 
+    private final int nodeCount;
     private long reportCount;
+
+    GeneratedCluster(int nodeCount) {
+        this.nodeCount = nodeCount;
+    }
 
     @Override
     public synchronized CompletableFuture<NodeSnapshot> fetchSnapshot() {
@@ -41,7 +61,7 @@ final class GeneratedCluster implements StatusSource {
     public synchronized CompletableFuture<StatusReport> fetchReport() {
         reportCount++;
         ClusterView view = new ClusterView(
-                IntStream.range(0, NODE_COUNT)
+                IntStream.range(0, nodeCount)
                         .filter(index -> index != DOWN_INDEX)
                         .mapToObj(this::createSummary)
                         .toList(),
@@ -67,6 +87,16 @@ final class GeneratedCluster implements StatusSource {
                 dueToHolder ? List.of(new SessionActivity.HolderWait("worker20:7420", nanos / 2)) : List.of());
     }
 
+    private static TenantUsage createUsage(String tenant, TierBytes stored) {
+        TenantPolicy policy = switch (tenant) {
+            case "queue:root.etl" -> new TenantPolicy(3, Long.MAX_VALUE, Long.MAX_VALUE);
+            case "queue:root.adhoc" -> new TenantPolicy(1, 700L << 30, 4L << 40);
+            default -> TenantPolicy.DEFAULT;
+        };
+        long memoryBytes = stored.localMemory() + stored.remoteMemory() / 8 * 9;
+        return new TenantUsage(tenant, policy, 1, stored, memoryBytes, stored.getTotal(), 0);
+    }
+
     private NodeSummary createSummary(int index) {
         boolean reclaiming = index % 400 == 5;
         long lentBytes = reclaiming ? 47L << 20 : (index * 7L % 11) << 30;
@@ -74,6 +104,7 @@ final class GeneratedCluster implements StatusSource {
         long remoteBytes = index == 3 || index == 6 ? (60 + (index + reportCount) % 2 * 20) << 30 : (long) index << 25;
         TierBytes stored = new TierBytes(2L << 30, remoteBytes, (index % 4L) << 31, (index % 5L) << 30);
         String taskName = "attempt_1799412000000_0042_r_%06d_0".formatted(index);
+        String tenant = TENANTS.get(Integer.numberOfTrailingZeros(index / 3 + 1) + index % 5);
         List<SessionStatus> sessions = index % 3 == 0
                 ? List.of(new SessionStatus(
                         new SessionId(index * 0x1234567890abcdL, 0),
@@ -83,7 +114,8 @@ final class GeneratedCluster implements StatusSource {
                         9,
                         stored,
                         stored,
-                        createActivity(index)))
+                        createActivity(index),
+                        tenant))
                 : List.of();
         List<Problem> problems = index % 150 == 20
                 ? List.of(Problem.createWarning("Disk failed", "Disk directory /data/2/spongepool has failed"))
@@ -103,6 +135,11 @@ final class GeneratedCluster implements StatusSource {
                 index == 999
                         ? null
                         : new NodeSummary.Details(
-                                new Build("0.1.0", "abc1234"), reclaiming ? lentBytes : 0, problems, sessions));
+                                new Build("0.1.0", "abc1234"),
+                                reclaiming ? lentBytes : 0,
+                                problems,
+                                sessions,
+                                NodeSummary.ReservedUsage.NONE,
+                                sessions.isEmpty() ? List.of() : List.of(createUsage(tenant, stored))));
     }
 }

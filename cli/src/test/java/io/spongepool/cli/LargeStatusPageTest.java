@@ -31,7 +31,8 @@ final class LargeStatusPageTest {
 
     @BeforeAll
     static void startBrowser() throws IOException {
-        server = StatusServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), new GeneratedCluster());
+        server = StatusServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), new GeneratedCluster(1000));
         browser = new Browser(directory);
         browser.getDriver()
                 .executeCdpCommand(
@@ -79,6 +80,32 @@ final class LargeStatusPageTest {
                 "Blocked for 110.7 s: Holder's disk 90%, Node's CPU 10%",
                 "Waited most for worker20:7420");
         browser.saveScreenshot("waits");
+    }
+
+    @Test
+    void showsTenantsAndRacksOf500Nodes() throws IOException {
+        try (StatusServer smallerServer = StatusServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), new GeneratedCluster(500))) {
+            browser.getDriver().get("http://127.0.0.1:" + smallerServer.getPort() + "/#node=worker189%3A7420");
+            browser.waitForText("#totals", "499 up");
+            assertThat(browser.countElements(".rack")).isEqualTo(13);
+            assertThat(browser.countElements("a.cell")).isEqualTo(500);
+            assertThat(browser.countElements("#tenants tbody tr")).isEqualTo(8);
+            assertThat(browser.getText("#tenants tr[data-key='queue:root.adhoc']"))
+                    .contains("700 GiB", "4 TiB");
+            assertThat(browser.getText("#node-details")).contains("tenant user:1003;");
+            assertThat(browser.runScript("return document.documentElement.scrollWidth <= innerWidth"))
+                    .isEqualTo(true);
+            browser.runScript("scrollTo(0, 0)");
+            browser.saveScreenshot("500-nodes");
+        }
+    }
+
+    @Test
+    void showsTenantNamesAsText() {
+        browser.getDriver().get("http://127.0.0.1:" + server.getPort() + "/#node=worker93%3A7420");
+        browser.waitForText("#node-details", "tenant team:<img src=x onerror=alert(1)>;");
+        assertThat(browser.countElements("img")).isZero();
     }
 
     @Test

@@ -80,6 +80,17 @@ public final class AdminClient implements Closeable {
         return WireText.decodeText(sendCommand(MessageType.DISMISS_NODE, WireText.encodeName("name", name), 0));
     }
 
+    /**
+     * Assigns the present and future sessions of a running process and of its descendants to {@code tenant}. The node's
+     * {@code tenants.claims} may allow that to other users too, for their own processes.
+     */
+    public void assignTenant(String tenant, int processId) throws IOException {
+        if (processId <= 0) {
+            throw new IllegalArgumentException("processId must be positive: " + processId);
+        }
+        sendCommand(MessageType.ASSIGN_TENANT, WireText.encodeName("tenant", tenant), processId);
+    }
+
     @Override
     public void close() throws IOException {
         connection.close();

@@ -56,10 +56,11 @@ public final class SpillSession implements Closeable {
     private final ConnectionResources resources;
     private volatile @Nullable NodeSession node;
 
-    private SpillSession(Path socket, String taskName, int userId, @Nullable ClientMemory memory) throws IOException {
+    private SpillSession(Path socket, String taskName, int userId, int processId, @Nullable ClientMemory memory)
+            throws IOException {
         this.memory = memory;
         resources = new ConnectionResources();
-        state = new SessionState(socket, taskName, userId);
+        state = new SessionState(socket, taskName, userId, processId);
         store = state.store;
     }
 
@@ -89,27 +90,36 @@ public final class SpillSession implements Closeable {
      * then apply. The node opens the session only if this process runs as that user or as an administrator.
      */
     public static SpillSession openForUser(Path socket, String taskName, int userId) throws IOException {
+        return openForUser(socket, taskName, userId, 0);
+    }
+
+    /**
+     * Like {@link #openForUser(Path, String, int)}. If this process is an administrator's, the session belongs to the tenant of
+     * the process {@code processId}.
+     */
+    public static SpillSession openForUser(Path socket, String taskName, int userId, int processId) throws IOException {
         // An invalid limit must fail this call and not a later one.
         return open(
                 socket,
                 taskName,
                 userId,
+                processId,
                 System.getProperty(ClientMemory.LIMIT_PROPERTY) == null ? null : ClientMemory.getInstance());
     }
 
     /** A null {@code memory} selects that of the JVM. */
     static SpillSession open(Path socket, String taskName, @Nullable ClientMemory memory) throws IOException {
-        return open(socket, taskName, SessionRequest.OWN_USER, memory);
+        return open(socket, taskName, SessionRequest.OWN_USER, 0, memory);
     }
 
-    private static SpillSession open(Path socket, String taskName, int userId, @Nullable ClientMemory memory)
-            throws IOException {
+    private static SpillSession open(
+            Path socket, String taskName, int userId, int processId, @Nullable ClientMemory memory) throws IOException {
         StackProbe.requireCallStack();
         // A character has at most 3 bytes.
         if (taskName.length() > ProtocolLimits.MAX_NAME_BYTES / 3) {
             WireText.encodeName("taskName", taskName);
         }
-        SpillSession session = new SpillSession(socket, taskName, userId, memory);
+        SpillSession session = new SpillSession(socket, taskName, userId, processId, memory);
         if (session.store.getLimitBytes() > 0 && isNodeListening(socket)) {
             Runnable registrar = session.new Registrar();
             session.resources.reserve();

@@ -22,6 +22,7 @@ import io.spongepool.core.message.PeerListener;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.message.StableIds;
+import io.spongepool.core.message.TenantUsage;
 import io.spongepool.core.owner.Owner;
 import io.spongepool.core.pool.Capacity;
 import io.spongepool.core.pool.RepairReserve;
@@ -33,6 +34,7 @@ import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
 import io.spongepool.core.status.SessionStatus;
+import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.util.List;
 import java.util.function.Supplier;
@@ -200,7 +202,10 @@ public final class NodeCore {
                         summarizeSessions(sessions),
                         new NodeSummary.ReservedUsage(
                                 capacity.getReservedMemory().getUsedBytes(),
-                                capacity.getReservedMemory().getLimitBytes())));
+                                capacity.getReservedMemory().getLimitBytes()),
+                        owner.getTenants().listUsages().stream()
+                                .limit(TenantUsage.MAX_COUNT)
+                                .toList()));
     }
 
     private static List<SessionStatus> summarizeSessions(List<SessionStatus> sessions) {
@@ -245,6 +250,10 @@ public final class NodeCore {
             } else if (message instanceof PeerMessage.Report report) {
                 membership.markAsTracker();
                 tracker.onReport(report.summary());
+            } else if (message instanceof PeerMessage.TenantReport report) {
+                tracker.getTenants().onReport(sender, report);
+            } else if (message instanceof PeerMessage.TenantStates states) {
+                owner.getTenants().onStates(states);
             } else if (message instanceof PeerMessage.SampleRequest request) {
                 context.send(sender, tracker.createSample(sender, request, holder.getLoad()));
             } else if (message instanceof PeerMessage.SummaryRequest request) {
@@ -306,6 +315,11 @@ public final class NodeCore {
         @Override
         public int closeContainerSessions(String containerId) {
             return owner.closeContainerSessions(containerId);
+        }
+
+        @Override
+        public void assignTenant(SessionId id, String tenant) {
+            owner.assignTenant(id, tenant);
         }
 
         @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import io.spongepool.client.AdminClient;
 import io.spongepool.node.admin.StatusReport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,27 @@ final class OwnershipTest {
             assertThat(mount.readLog()).containsOnlyOnce("writes to local disk: the node refused");
             mount.runScript(FIRST_USER_ID, "verify 1 80 first");
             mount.runScript(SECOND_USER_ID, "verify 2 24 second");
+        }
+    }
+
+    @Test
+    void filesBelongToTenantOfTheirCreator() throws IOException {
+        try (TestMount mount =
+                        new TestMount(directory, cluster -> cluster.setting("tenants.total-limits", "team:a=32m"));
+                AdminClient admin = AdminClient.open(mount.node.getSocket())) {
+            Process job = mount.startJob(
+                    FIRST_USER_ID, "read -r; generate 1 80 > first; sync first; verify 1 80 first; echo done; read -r");
+            admin.assignTenant("team:a", (int) job.pid());
+            job.getOutputStream().write('\n');
+            job.getOutputStream().flush();
+            assertThat(job.inputReader(UTF_8).readLine()).isEqualTo("done");
+            mount.runScript(FIRST_USER_ID, "generate 2 40 > second; sync second");
+
+            assertThat(StatusReport.fromJson(mount.node.getStatusJson()).sessions())
+                    .extracting(
+                            session -> session.tenant(),
+                            session -> (session.storedBytes().getTotal() + 2 * MIB) / (4 * MIB) * 4)
+                    .containsExactlyInAnyOrder(tuple("team:a", 32L), tuple("user:" + FIRST_USER_ID, 40L));
         }
     }
 

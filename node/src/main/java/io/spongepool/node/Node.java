@@ -51,6 +51,7 @@ import io.spongepool.node.startup.PreparedStart;
 import io.spongepool.node.storage.memory.LazyFreePrefetchStore;
 import io.spongepool.node.storage.payload.NativeChunkCodec;
 import io.spongepool.node.storage.payload.ParityProcessor;
+import io.spongepool.node.tenant.TenantResolver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -317,12 +318,16 @@ final class Node {
         if (config.get(Settings.HTTP_PORT) != 0) {
             prepared.predecessors().startStatusServer(status, resources);
         }
+        TenantResolver tenants =
+                new TenantResolver(config, (id, tenant) -> core.execute(() -> admin.assignTenant(id, tenant)));
+        core.execute(() -> nodeCore.getGrantService().addSessionEndListener(tenants::forgetSession));
         prepared.predecessors().deleteSocket();
         resources.registerResource(LocalServer.start(
                 localSettings,
                 selfTest.getSpillService(),
                 nodeCore.getGrantService(),
                 new NodeAdminHandler(admin, core, status, poolLimit),
+                tenants,
                 runtime.allocator(),
                 core));
     }

@@ -25,6 +25,7 @@ public enum MessageType {
     RESERVE_MEMORY(36, ProtocolLimits.MAX_NAME_BYTES),
     END_SESSION(37, ProtocolLimits.MAX_NAME_BYTES),
     DISMISS_NODE(38, ProtocolLimits.MAX_NAME_BYTES),
+    ASSIGN_TENANT(39, ProtocolLimits.MAX_NAME_BYTES),
     SUCCESS(64, ProtocolLimits.MAX_REPLY_BYTES),
     ERROR(65, ProtocolLimits.MAX_REPLY_BYTES);
 

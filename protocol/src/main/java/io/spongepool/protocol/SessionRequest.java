@@ -9,7 +9,7 @@ public final class SessionRequest {
     public static final int OWN_USER = -1;
 
     private static final int FIXED_BYTES = 4 * Long.BYTES + 2 * Character.BYTES;
-    static final int MAX_BYTES = FIXED_BYTES + 2 * ProtocolLimits.MAX_NAME_BYTES + Integer.BYTES;
+    static final int MAX_BYTES = FIXED_BYTES + 2 * ProtocolLimits.MAX_NAME_BYTES + 2 * Integer.BYTES;
 
     private final SessionId id;
     private final long tokenHigh;
@@ -17,14 +17,22 @@ public final class SessionRequest {
     private final String taskName;
     private final String containerId;
     private final int userId;
+    private final int processId;
 
     public SessionRequest(SessionId id, long tokenHigh, long tokenLow, String taskName, String containerId) {
-        this(id, tokenHigh, tokenLow, taskName, containerId, OWN_USER);
+        this(id, tokenHigh, tokenLow, taskName, containerId, OWN_USER, 0);
     }
 
     public SessionRequest(
-            SessionId id, long tokenHigh, long tokenLow, String taskName, String containerId, int userId) {
+            SessionId id,
+            long tokenHigh,
+            long tokenLow,
+            String taskName,
+            String containerId,
+            int userId,
+            int processId) {
         this.userId = userId;
+        this.processId = processId;
         this.id = id;
         this.tokenHigh = tokenHigh;
         this.tokenLow = tokenLow;
@@ -42,9 +50,9 @@ public final class SessionRequest {
         long tokenLow = body.getLong();
         int taskLength = body.getChar();
         int containerLength = body.getChar();
-        int userIdBytes = body.remaining() - taskLength - containerLength;
+        int idBytes = body.remaining() - taskLength - containerLength;
         if (Math.max(taskLength, containerLength) > ProtocolLimits.MAX_NAME_BYTES
-                || (userIdBytes != 0 && userIdBytes != Integer.BYTES)) {
+                || (idBytes != 0 && idBytes != 2 * Integer.BYTES)) {
             throw new ProtocolException("Name lengths " + taskLength + " and " + containerLength + " must add up to "
                     + body.remaining() + " and be at most " + ProtocolLimits.MAX_NAME_BYTES);
         }
@@ -54,14 +62,15 @@ public final class SessionRequest {
                 tokenLow,
                 WireText.decodeText(Buffers.sliceRange(body, body.position(), taskLength)),
                 WireText.decodeText(Buffers.sliceRange(body, body.position() + taskLength, containerLength)),
-                userIdBytes == 0 ? OWN_USER : body.getInt(body.limit() - Integer.BYTES));
+                idBytes == 0 ? OWN_USER : body.getInt(body.limit() - 2 * Integer.BYTES),
+                idBytes == 0 ? 0 : body.getInt(body.limit() - Integer.BYTES));
     }
 
     public ByteBuffer encode() {
         byte[] task = WireText.encodeName("taskName", taskName);
         byte[] container = WireText.encodeName("containerId", containerId);
         ByteBuffer body = ByteBuffer.allocate(
-                        FIXED_BYTES + task.length + container.length + (userId == OWN_USER ? 0 : Integer.BYTES))
+                        FIXED_BYTES + task.length + container.length + (userId == OWN_USER ? 0 : 2 * Integer.BYTES))
                 .putLong(id.high())
                 .putLong(id.low())
                 .putLong(tokenHigh)
@@ -70,7 +79,8 @@ public final class SessionRequest {
                 .putChar((char) container.length)
                 .put(task)
                 .put(container);
-        return Buffers.flipBuffer(userId == OWN_USER ? body : body.putInt(userId));
+        return Buffers.flipBuffer(
+                userId == OWN_USER ? body : body.putInt(userId).putInt(processId));
     }
 
     @Override
@@ -101,5 +111,10 @@ public final class SessionRequest {
     /** Returns the user on whose behalf an administrator opens the session, or {@link #OWN_USER}. */
     public int userId() {
         return userId;
+    }
+
+    /** Returns the process whose tenant the session of an administrator gets, or 0 for the client's own. */
+    public int processId() {
+        return processId;
     }
 }

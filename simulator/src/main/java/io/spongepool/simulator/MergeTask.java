@@ -18,6 +18,9 @@ final class MergeTask {
     /** Whether the merge discards what it has read, as a read-once stream does. */
     private static final boolean READ_ONCE = Boolean.getBoolean("spongepool.read-once");
 
+    /** The tasks belong to this many tenants in turn. */
+    private static final int TENANT_COUNT = Integer.getInteger("spongepool.tenants", 1);
+
     private static final class Run {
         final int fileId;
         final long length;
@@ -58,6 +61,9 @@ final class MergeTask {
     void start(long processId, Runnable onExit) {
         startNanos = queue.getNanos();
         SimulatedClient client = new SimulatedClient(node, processId, MergeTask::rejectFailure);
+        if (TENANT_COUNT > 1) {
+            client.assignTenant("team:" + processId % TENANT_COUNT);
+        }
         if (task.hinted()) {
             client.setExpectedBytes(task.bytes());
         }

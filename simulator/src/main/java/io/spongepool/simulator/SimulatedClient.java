@@ -133,6 +133,10 @@ final class SimulatedClient {
                         callback::onFailure));
     }
 
+    void assignTenant(String tenant) {
+        node.execute(core -> core.getAdminService().assignTenant(descriptor.id(), tenant));
+    }
+
     void setExpectedBytes(long bytes) {
         node.execute(core -> core.getSpillService().setExpectedBytes(descriptor.id(), bytes));
     }

@@ -1,6 +1,7 @@
 package io.spongepool.core.admin;
 
 import io.spongepool.core.status.Problem;
+import io.spongepool.protocol.SessionId;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -29,6 +30,9 @@ public interface AdminService {
 
     /** Ends the sessions of a stopped YARN container and returns their count. */
     int closeContainerSessions(String containerId);
+
+    /** Moves a session from the tenant of its user, or from another, to {@code tenant}. An unknown session is ignored. */
+    void assignTenant(SessionId id, String tenant);
 
     /** Adds a source of this node's problems. It is called for every report, so it must only read cached state. */
     void addProblemSource(Supplier<List<Problem>> source);

@@ -117,6 +117,15 @@ public interface CoreSettings {
         return Long.MAX_VALUE;
     }
 
+    default TenantPolicy getTenantPolicy(String tenant) {
+        return TenantPolicy.DEFAULT;
+    }
+
+    /** Returns whether {@link #getTenantPolicy} has a limit for any tenant. */
+    default boolean hasTenantLimits() {
+        return false;
+    }
+
     /** Returns the most bytes that one session may keep in its own files. */
     default long getShortCircuitBytes() {
         return Long.MAX_VALUE;

@@ -35,6 +35,7 @@ public final class Holder {
     private final Reclaimer reclaimer;
     private final Admission admission;
     private final DelayedEvictor readEvictor;
+    private final CopyReleaser releaser;
     private final RepairReserve repairReserve;
     private final Scrubber scrubber;
     private final ByteSemaphore memoryReadBuffers;
@@ -54,6 +55,7 @@ public final class Holder {
                 capacity.getLentMemory(),
                 (ageNanos, copyCount) -> RereadWindow.hasEnded(context, capacity, ageNanos, copyCount));
         this.admission = new Admission(context, capacity, repairReserve, store, leases, reclaimer, cleanCopies);
+        this.releaser = new CopyReleaser(context, capacity, store, leases);
         this.scrubber = new Scrubber(context, capacity, store, leases);
         this.memoryReadBuffers = new ByteSemaphore("memory read buffers", context.settings.getInboundBufferBytes() / 4);
         this.diskReadBuffers = new ByteSemaphore("disk read buffers", context.settings.getInboundBufferBytes() / 2);
@@ -105,6 +107,8 @@ public final class Holder {
             onAnnouncement(announcement);
         } else if (request instanceof PeerMessage.AnnounceWrites announcement) {
             admission.onAnnouncement(announcement);
+        } else if (request instanceof PeerMessage.ReleaseCopies release) {
+            releaser.releaseCopies(release);
         } else if (request instanceof PeerMessage.Probe probe) {
             context.send(owner, new PeerMessage.LoadReply(probe.requestId(), getLoad()));
         }

@@ -18,6 +18,9 @@ public sealed interface LogRecord {
     record SessionOpened(long sessionNumber, SessionDescriptor descriptor, TierBytes writtenBytes)
             implements LogRecord {}
 
+    /** Moves a session to {@code tenant}. A session without this record belongs to its user. */
+    record TenantAssigned(long sessionNumber, String tenant) implements LogRecord {}
+
     record SessionClosed(long sessionNumber) implements LogRecord {}
 
     /**

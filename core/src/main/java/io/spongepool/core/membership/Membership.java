@@ -47,6 +47,7 @@ public final class Membership {
     /** Those that the previous process knew, if it had the same seeds. */
     private List<NodeInfo> previousMembers = List.of();
 
+    private List<String> sampledTenants = List.of();
     private int seedIndex;
     private boolean tracker;
     private int memberCount = 1;
@@ -101,8 +102,21 @@ public final class Membership {
 
     private void sendReport() {
         lastReportNanos = context.getNanos();
-        PeerMessage report = new PeerMessage.Report(summarySupplier.get());
-        listTrackers().forEach(seed -> context.environment.network().send(seed, report));
+        sendToTrackers(new PeerMessage.Report(summarySupplier.get()));
+    }
+
+    public void sendToTrackers(PeerMessage message) {
+        listTrackers().forEach(seed -> context.environment.network().send(seed, message));
+    }
+
+    /** Returns the size of the cluster as of the last sample. */
+    public int getMemberCount() {
+        return memberCount;
+    }
+
+    /** Returns whether the cluster had another tenant than {@code tenant} at the last sample. */
+    public boolean knowsOtherTenant(String tenant) {
+        return sampledTenants.stream().anyMatch(name -> !name.equals(tenant));
     }
 
     /** Fetches a new sample unless the last one is recent. Owners call it while they place chunks. */
@@ -266,6 +280,7 @@ public final class Membership {
         converged |= lastAnswerNanos - trackerFirstAnswerNanos
                 > context.settings.getReportInterval().toNanos() + Durations.SECOND;
         memberCount = Math.max(1, sample.memberCount());
+        sampledTenants = sample.tenants();
         List<Member> members = excludeSelf(sample);
         for (Member member : members) {
             view.remove(member.node().address());

@@ -40,6 +40,7 @@ public final class Tracker {
     private final List<String> addresses = new ArrayList<>();
     private final Map<String, List<String>> addressesByRack = new HashMap<>();
     private final SilentMemberTable silentMembers;
+    private final TenantLedger tenants;
     private long lastExpiryNanos;
     private long pausedNanos;
     private long backlogEndNanos = Durations.NEVER;
@@ -47,6 +48,7 @@ public final class Tracker {
     public Tracker(NodeContext context) {
         this.context = context;
         this.pausedNanos = context.getNanos();
+        this.tenants = new TenantLedger(context);
         this.silentMembers = new SilentMemberTable(
                 context, () -> entries.values().stream().map(Entry::summary).toList());
     }
@@ -60,11 +62,16 @@ public final class Tracker {
         return silentMembers;
     }
 
+    public TenantLedger getTenants() {
+        return tenants;
+    }
+
     public void onReport(NodeSummary summary) {
         String address = summary.node().address();
         if (entries.size() >= PeerMessage.MAX_MEMBER_COUNT && !entries.containsKey(address)) {
             return;
         }
+        tenants.onSummary(summary);
         Entry previous = entries.get(address);
         Map<Problem, Long> previousLosses = previous == null ? Map.of() : previous.lossNanos();
         Map<Problem, Long> lossNanos = new LinkedHashMap<>();
@@ -89,7 +96,8 @@ public final class Tracker {
             NodeSummary summary = requireNonNull(entries.get(address)).summary();
             members.add(new Member(summary.node(), summary.load()));
         }
-        return new PeerMessage.SampleReply(request.requestId(), load, entries.size(), members);
+        return new PeerMessage.SampleReply(
+                request.requestId(), load, entries.size(), members, tenants.listFirstTenants());
     }
 
     /** A member that has not reported since a pause of this tracker is also in the roster, as expected to report. */
@@ -115,6 +123,7 @@ public final class Tracker {
             backlogEndNanos = now + BACKLOG_NANOS;
         }
         pausedNanos = context.getNanos() - now;
+        tenants.onTick();
         if (now - lastExpiryNanos < Durations.SECOND) {
             return;
         }

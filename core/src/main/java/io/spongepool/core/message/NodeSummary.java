@@ -36,20 +36,22 @@ public record NodeSummary(
      *
      * @param reclaimRemainingBytes what the current reclaim or drain has yet to release
      * @param largestSessions in descending order of size, with truncated task names
+     * @param tenants in descending order of size; empty if the node or a tracker on the way uses peer protocol 3
      */
     public record Details(
             Build build,
             long reclaimRemainingBytes,
             List<Problem> problems,
             List<SessionStatus> largestSessions,
-            ReservedUsage reserved) {
+            ReservedUsage reserved,
+            List<TenantUsage> tenants) {
         /** More than the tasks that a worker runs at once. */
         public static final int MAX_SESSION_COUNT = 32;
 
-        /** Creates the details of a node without reserved memory. */
+        /** Creates the details of a node without reserved memory and tenants. */
         public Details(
                 Build build, long reclaimRemainingBytes, List<Problem> problems, List<SessionStatus> largestSessions) {
-            this(build, reclaimRemainingBytes, problems, largestSessions, ReservedUsage.NONE);
+            this(build, reclaimRemainingBytes, problems, largestSessions, ReservedUsage.NONE, List.of());
         }
     }
 
@@ -60,6 +62,13 @@ public record NodeSummary(
         public long getFreeBytes() {
             return Math.max(0, limitBytes - usedBytes);
         }
+    }
+
+    /** Returns the most memory that the node can lend now. Each chunk in its pool also takes disk space. */
+    public long getLendableBytes() {
+        return Math.min(
+                load.lendLimitBytes(),
+                lentBytes + load.diskFreeBytes() + inferDetails().reserved().getFreeBytes());
     }
 
     /** Returns the details, which are empty for an unsupported node. */

@@ -227,7 +227,25 @@ public sealed interface PeerMessage {
     /** Asks a tracker for up to {@code count} members. */
     record SampleRequest(long requestId, int count) implements PeerMessage {}
 
-    record SampleReply(long requestId, Load load, int memberCount, List<Member> members) implements Reply {}
+    /** {@code tenants} are two of the cluster's, or all if it has fewer. */
+    record SampleReply(long requestId, Load load, int memberCount, List<Member> members, List<String> tenants)
+            implements Reply {
+        public SampleReply(long requestId, Load load, int memberCount, List<Member> members) {
+            this(requestId, load, memberCount, members, List.of());
+        }
+    }
+
+    /** Updates the tenants of the sender's last {@link Report}. If one has a limit, the answer is {@link TenantStates}. */
+    record TenantReport(List<TenantUsage> usages) implements PeerMessage {}
+
+    /**
+     * The receiver's tenants, as a tracker of {@code memberCount} nodes sees them, of which {@code demandingCount} have a session
+     * that lacks memory. It is also sent while a tenant exceeds its share.
+     */
+    record TenantStates(int memberCount, int demandingCount, List<TenantState> states) implements PeerMessage {}
+
+    /** Has a holder evict copies from its memory. It has no answer; the next renewal shows the result. */
+    record ReleaseCopies(long ownerId, List<Long> sequences) implements PeerMessage {}
 
     record SummaryRequest(long requestId) implements PeerMessage {}
 

@@ -92,7 +92,8 @@ final class Discarder {
                 || context.getNanos() - file.getPlacementNanos()
                         >= context.settings.getBackingTime().toNanos()
                 || context.settings.getSessionTotalQuotaBytes() != Long.MAX_VALUE
-                || context.settings.getUserTotalQuotaBytes() != Long.MAX_VALUE;
+                || context.settings.getUserTotalQuotaBytes() != Long.MAX_VALUE
+                || file.getSession().getTenant().getPolicy().totalLimitBytes() != Long.MAX_VALUE;
     }
 
     /** Returns false if a chunk of the prefix is being placed. */

@@ -100,10 +100,10 @@ final class GrantTable implements GrantService {
 
     @Override
     public long getInitialGrantBytes() {
-        // A limit on all sessions of a user holds only if each of them asks.
+        // A limit on all sessions of a user or tenant holds only if each of them asks.
         boolean userLimited =
                 Math.min(settings.getUserTotalQuotaBytes(), settings.getUserMemoryQuotaBytes()) < Long.MAX_VALUE;
-        return userLimited ? 0 : getGuaranteedBytes();
+        return userLimited || settings.hasTenantLimits() ? 0 : getGuaranteedBytes();
     }
 
     @Override
@@ -284,7 +284,12 @@ final class GrantTable implements GrantService {
                 Math.max(
                         grant.allocatedBytes,
                         session.getGrantedBytes() + Math.min(GrantRequest.MAX_VALUE, quotaRoomBytes)));
-        bytes = Math.min(bytes, grant.allocatedBytes + getSmallestQuotaBytes() / QUOTA_DIVISOR);
+        bytes = Math.min(
+                bytes,
+                grant.allocatedBytes
+                        + Math.min(
+                                getSmallestQuotaBytes() / QUOTA_DIVISOR,
+                                sessions.getTenants().getStepBytes(session.getTenant())));
         return Math.min(bytes, settings.getShortCircuitBytes());
     }
 

@@ -45,6 +45,7 @@ import io.spongepool.core.owner.session.SessionTable;
 import io.spongepool.core.owner.session.TotalQuota;
 import io.spongepool.core.owner.staging.AppendQueue;
 import io.spongepool.core.owner.staging.StagingFlusher;
+import io.spongepool.core.owner.tenant.TenantController;
 import io.spongepool.core.owner.transfer.Mover;
 import io.spongepool.core.owner.transfer.Relocator;
 import io.spongepool.core.owner.transfer.Repairer;
@@ -101,6 +102,7 @@ public final class Owner {
     private final OwnerRecovery recovery;
     private final SpillService frontend;
     private final GrantTable grants;
+    private final TenantController tenants;
     private TierBytes lastPlacedBytes = TierBytes.ZERO;
     private TierBytes placementRates = TierBytes.ZERO;
     private long lastRateNanos;
@@ -149,6 +151,7 @@ public final class Owner {
                 mover,
                 new PlacementState(context, capacity, ledger, cleanCopies, selector, mover::countWaitingPlacements),
                 progress);
+        tenants = new TenantController(context, capacity, membership, sessions, identity, workingSet, cleanCopies);
         TotalQuota quota = new TotalQuota(context, sessions);
         grants = new GrantTable(context, capacity, sessions, quota);
         appends = new AppendQueue(context, ledger, flusher, quota, progress);
@@ -190,6 +193,14 @@ public final class Owner {
         cleanCopies.onCopiesLost(report);
     }
 
+    public TenantController getTenants() {
+        return tenants;
+    }
+
+    public void assignTenant(SessionId id, String tenant) {
+        sessions.assignTenant(id, tenant);
+    }
+
     public GrantService getGrantService() {
         return grants;
     }
@@ -220,6 +231,7 @@ public final class Owner {
     public void onTick() {
         sessions.onTick();
         grants.onTick();
+        tenants.onTick();
         holders.onTick();
         workingSet.onTick();
         ranking.onTick();
@@ -316,6 +328,7 @@ public final class Owner {
         relocator.startEvictions();
         mover.dispatchWaitingMoves();
         appends.admitAppends();
+        tenants.checkSteps();
         flusher.flushStaging(appends.isBlocked());
         if (flusher.getUnplaceableSlotBytes() > 0 && discarder.expediteDiscards()) {
             flusher.flushStaging(appends.isBlocked());

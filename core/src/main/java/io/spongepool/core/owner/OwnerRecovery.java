@@ -38,6 +38,8 @@ final class OwnerRecovery {
             sessionsByNumber
                     .computeIfAbsent(opened.sessionNumber(), number -> sessions.add(number, opened.descriptor()))
                     .setWrittenBytes(opened.writtenBytes());
+        } else if (record instanceof LogRecord.TenantAssigned assigned) {
+            sessions.moveSession(getSession(assigned.sessionNumber()), assigned.tenant());
         } else if (record instanceof LogRecord.SessionClosed closed) {
             sessions.remove(getSession(closed.sessionNumber()));
             sessionsByNumber.remove(closed.sessionNumber());

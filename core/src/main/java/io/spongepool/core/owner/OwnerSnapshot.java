@@ -46,6 +46,9 @@ final class OwnerSnapshot implements Snapshot {
             }
             if (cursor.tryStartGroup()) {
                 output.accept(session.toRecord());
+                if (session.hasAssignedTenant()) {
+                    output.accept(session.toTenantRecord());
+                }
             }
             for (OwnedFile file : session.getFiles().getValuesFrom(cursor.getNextKey())) {
                 if (chunkCount >= maxChunkCount) {
@@ -71,6 +74,8 @@ final class OwnerSnapshot implements Snapshot {
             return !cursor.hasWritten(deleted.sessionNumber(), deleted.fileId());
         } else if (record instanceof LogRecord.SessionOpened opened) {
             return !cursor.hasStarted(opened.sessionNumber());
+        } else if (record instanceof LogRecord.TenantAssigned assigned) {
+            return !cursor.hasStarted(assigned.sessionNumber());
         }
         return record instanceof LogRecord.SessionClosed closed && !cursor.hasStarted(closed.sessionNumber());
     }

@@ -184,6 +184,7 @@ final class SpillFrontend implements SpillService {
         } else if (offset < file.getReadableOffset()) {
             callback.onFailure(file.createDiscardedFailure());
         } else {
+            session.addRequestedReadBytes(length);
             reader.readRange(
                     file,
                     offset,

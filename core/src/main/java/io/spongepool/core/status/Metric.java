@@ -6,6 +6,10 @@ public enum Metric {
     PROBLEMS("Problems of this node, which /health lists."),
     PLACED_BYTES_TOTAL("Bytes of this node's sessions by the tier of their first placement."),
     STORED_BYTES("Bytes of this node's sessions by their current tier."),
+    TENANT_STORED_BYTES(
+            "Bytes of this node's sessions by tenant, in all tiers. Tenants after the largest 20 count as other."),
+    TENANT_MEMORY_BYTES(
+            "Local and remote memory of this node's sessions by tenant, with parity, as shares and limits count it."),
     APPENDED_BYTES_TOTAL("Bytes acknowledged to local tasks."),
     COMPRESSION_SAVED_BYTES_TOTAL("Bytes that compression removed from local tasks' chunks."),
     SHORT_CIRCUIT_BYTES_TOTAL("The part of the appended bytes that tasks have written to their own files."),

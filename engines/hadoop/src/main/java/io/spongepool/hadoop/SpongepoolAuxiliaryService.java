@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells the local node when containers start, so that it reclaims the lent memory that they need, and when they stop,
- * so that it ends their sessions. Requests are best-effort, because the node also monitors free memory and its
+ * so that it ends their sessions. It also assigns them to the tenants of their queues. Requests are best-effort, because the node also monitors free memory and its
  * clients' processes. They run on a separate thread, because the NodeManager's dispatcher must never block.
  */
 public final class SpongepoolAuxiliaryService extends AuxiliaryService {
@@ -34,6 +34,8 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
             SpongepoolAuxiliaryService::createThread,
             new ThreadPoolExecutor.DiscardOldestPolicy());
+
+    private final QueueAssigner queueAssigner = new QueueAssigner(this);
 
     /** Confined to the executor's thread. */
     private boolean failureLogged;
@@ -54,7 +56,16 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
     }
 
     @Override
+    protected void serviceStart() throws Exception {
+        if (!executor.isShutdown()) {
+            runGuarded(queueAssigner::start);
+        }
+        super.serviceStart();
+    }
+
+    @Override
     public void initializeContainer(ContainerInitializationContext context) {
+        queueAssigner.addContainer(context.getContainerId());
         submitRequest(() -> {
             if (new AnnouncedContainers(getRecoveryPath()).addContainer(context.getContainerId())) {
                 long memoryBytes = context.getResource().getMemorySize() << 20;
@@ -66,6 +77,7 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
 
     @Override
     public void stopContainer(ContainerTerminationContext context) {
+        queueAssigner.removeContainer(context.getContainerId());
         submitRequest(() -> {
             sendRequest(admin ->
                     admin.closeContainerSessions(context.getContainerId().toString()));
@@ -78,6 +90,7 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
 
     @Override
     public void stopApplication(ApplicationTerminationContext context) {
+        queueAssigner.removeApplication(context.getApplicationId());
         submitRequest(() -> new AnnouncedContainers(getRecoveryPath()).removeApplication(context.getApplicationId()));
     }
 
@@ -89,6 +102,7 @@ public final class SpongepoolAuxiliaryService extends AuxiliaryService {
     @Override
     protected void serviceStop() throws Exception {
         executor.shutdownNow();
+        queueAssigner.stop();
         super.serviceStop();
     }
 

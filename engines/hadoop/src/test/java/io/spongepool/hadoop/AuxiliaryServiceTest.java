@@ -17,6 +17,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.yarn.api.records.ContainerId;
 import org.apache.hadoop.yarn.api.records.Resource;
@@ -58,6 +61,9 @@ class AuxiliaryServiceTest {
         daemonOptions = new String[] {
             "-Dyarn.nodemanager.resource.memory-mb=" + 4 * LARGER_THAN_MACHINE.getMemorySize(),
             "-Dyarn.nodemanager.pmem-check-enabled=false",
+            "-Dyarn.scheduler.capacity.root.queues=default,etl",
+            "-Dyarn.scheduler.capacity.root.default.capacity=99",
+            "-Dyarn.scheduler.capacity.root.etl.capacity=1",
             "-Dyarn.nodemanager.recovery.enabled=true",
             "-Dyarn.nodemanager.recovery.dir=" + sharedDirectory.resolve("recovery")
         };
@@ -130,6 +136,33 @@ class AuxiliaryServiceTest {
     }
 
     @Test
+    void assignsSessionsToQueuesOfTheirContainers() throws Exception {
+        Path firstPidFile = directory.resolve("first.pid");
+        Path secondPidFile = directory.resolve("second.pid");
+        Path firstMarker = startContainer(SMALL, formatIdleTask(firstPidFile), "etl");
+        // This job claims to be in the first one's container.
+        await().atMost(HadoopProcess.TIMEOUT).until(() -> firstPidFile.toFile().length() > 0);
+        String firstEnvironment = Files.readString(Path.of("/proc", Files.readString(firstPidFile), "environ"));
+        Matcher containerId = Pattern.compile("CONTAINER_ID=\\w+").matcher(firstEnvironment);
+        assertThat(containerId.find()).isTrue();
+        Path secondMarker = startContainer(SMALL, containerId.group() + " " + formatIdleTask(secondPidFile), "default");
+        Callable<Boolean> hasBothQueues = () -> {
+            String status = worker.getStatusJson().replaceAll("\\s", "");
+            return status.contains("\"first.pid\",\"tenant\":\"queue:root.etl\"")
+                    && status.contains("\"second.pid\",\"tenant\":\"queue:root.default\"");
+        };
+        await().atMost(HadoopProcess.TIMEOUT).until(hasBothQueues);
+
+        worker.restart();
+        assertThat(hasBothQueues.call()).isTrue();
+        for (Path file : List.of(firstPidFile, secondPidFile, firstMarker, secondMarker)) {
+            Files.delete(file);
+        }
+        await().atMost(HadoopProcess.TIMEOUT)
+                .until(() -> !worker.getStatusJson().matches("(?s).*(first|second)\\.pid.*"));
+    }
+
+    @Test
     void neverBlocksOnPausedNode() throws IOException {
         LocalNode node = cluster.getNode(0);
         node.pause();
@@ -156,23 +189,29 @@ class AuxiliaryServiceTest {
 
     /** Runs {@code command} in a new container, which exits when the returned file is deleted. */
     private Path startContainer(Resource resource, String command) throws Exception {
+        return startContainer(resource, command, "default");
+    }
+
+    private Path startContainer(Resource resource, String command, String queue) throws Exception {
         Path marker = Files.createTempDirectory(directory, "container").resolve("running");
         Path script = Files.writeString(
                 marker.resolveSibling("container.sh"),
                 "%s & touch '%s'; while [ -e '%s' ]; do sleep 0.1; done".formatted(command, marker, marker));
-        yarn.runTool(ContainerSubmitter.class, Long.toString(resource.getMemorySize()), "sh '" + script + "'");
+        yarn.runTool(ContainerSubmitter.class, Long.toString(resource.getMemorySize()), "sh '" + script + "'", queue);
         await().atMost(HadoopProcess.TIMEOUT).until(() -> Files.exists(marker));
         return marker;
     }
 
     /** The task leaves the container's process group, so the NodeManager does not kill it. */
     private Path startIdleTask(Path pidFile) throws Exception {
-        Path marker = startContainer(
-                SMALL,
-                "setsid \"$JAVA_HOME/bin/java\" %s '%s' '%s' '%s' >/dev/null 2>&1"
-                        .formatted(HadoopProcess.JVM_OPTIONS, IdleTask.class.getName(), worker.getSocket(), pidFile));
+        Path marker = startContainer(SMALL, "setsid " + formatIdleTask(pidFile));
         await().atMost(HadoopProcess.TIMEOUT).until(() -> pidFile.toFile().length() > 0);
         return marker;
+    }
+
+    private static String formatIdleTask(Path pidFile) {
+        return "\"$JAVA_HOME/bin/java\" %s '%s' '%s' '%s' >/dev/null 2>&1"
+                .formatted(HadoopProcess.JVM_OPTIONS, IdleTask.class.getName(), worker.getSocket(), pidFile);
     }
 
     /** Holds a session until its pid file is deleted. Arguments: {@code SOCKET PID_FILE}. */

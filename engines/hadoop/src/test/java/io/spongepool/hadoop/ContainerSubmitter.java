@@ -8,7 +8,7 @@ import org.apache.hadoop.yarn.api.records.Resource;
 import org.apache.hadoop.yarn.client.api.YarnClient;
 import org.apache.hadoop.yarn.conf.YarnConfiguration;
 
-/** Submits a YARN application of one container. Arguments: {@code MEMORY_MIB SHELL_COMMAND}. */
+/** Submits a YARN application of one container. Arguments: {@code MEMORY_MIB SHELL_COMMAND [QUEUE]}. */
 public final class ContainerSubmitter {
     private ContainerSubmitter() {}
 
@@ -19,6 +19,7 @@ public final class ContainerSubmitter {
             ApplicationSubmissionContext application =
                     client.createApplication().getApplicationSubmissionContext();
             application.setMaxAppAttempts(1);
+            application.setQueue(arguments.length > 2 ? arguments[2] : "default");
             application.setResource(Resource.newInstance(Long.parseLong(arguments[0]), 1));
             Map<String, String> environment = Map.of("CLASSPATH", System.getProperty("java.class.path"));
             application.setAMContainerSpec(

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +30,14 @@ public final class JobStorage {
     final String name;
 
     private final int userId;
+    private final IntSupplier processId;
     private @Nullable SharedSession current;
     private long retryNanos = System.nanoTime();
     private boolean fallbackLogged;
 
-    /** {@code name} is the task name of the sessions. */
-    public JobStorage(Storage storage, int userId, String name) {
+    /** {@code name} is the task name of the sessions, which belong to the tenant of the process that {@code processId} returns. */
+    public JobStorage(Storage storage, int userId, String name, IntSupplier processId) {
+        this.processId = processId;
         this.storage = storage;
         this.userId = userId;
         this.name = name;
@@ -57,11 +60,11 @@ public final class JobStorage {
     private Segment createPoolSegment() throws IOException {
         SharedSession shared = current;
         if (shared == null) {
-            // A node of an earlier release understands only the first form.
+            // Only the mount of root serves several users, and may name their processes.
             shared = new SharedSession(
-                    userId == ProcessUsers.OWN_USER_ID
+                    userId == ProcessUsers.OWN_USER_ID && userId != 0
                             ? SpillSession.open(storage.socket, name)
-                            : SpillSession.openForUser(storage.socket, name, userId));
+                            : SpillSession.openForUser(storage.socket, name, userId, processId.getAsInt()));
             current = shared;
         }
         shared.segmentCount++;

@@ -1,6 +1,7 @@
 package io.spongepool.mount.tree;
 
 import io.spongepool.mount.store.JobStorage;
+import io.spongepool.mount.store.Storage;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -14,7 +15,11 @@ public final class Job {
     /** The consecutive scans that have found no process of the job. Guarded by the {@link JobTable}. */
     int missedScanCount;
 
-    Job(JobStorage storage) {
-        this.storage = storage;
+    /** The thread of the job's last request. */
+    volatile int threadId;
+
+    Job(Storage store, int userId, int sessionId, String name) {
+        // The leader is the more likely to be alive when the node looks for its tenant.
+        storage = new JobStorage(store, userId, name, () -> UnixSessions.hasLeader(sessionId) ? sessionId : threadId);
     }
 }

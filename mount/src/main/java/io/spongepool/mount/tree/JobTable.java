@@ -1,7 +1,6 @@
 package io.spongepool.mount.tree;
 
 import io.spongepool.mount.fuse.Caller;
-import io.spongepool.mount.store.JobStorage;
 import io.spongepool.mount.store.Storage;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +33,11 @@ public final class JobTable {
 
     /** Returns the job of {@code caller} if that is possible without blocking. */
     public synchronized @Nullable Job findCachedJob(Caller caller) {
-        return recentJobs.get(new Key(caller.userId(), UnixSessions.getSessionId(caller.threadId())));
+        Job job = recentJobs.get(new Key(caller.userId(), UnixSessions.getSessionId(caller.threadId())));
+        if (job != null) {
+            job.threadId = caller.threadId();
+        }
+        return job;
     }
 
     /** Returns the job of {@code caller}, and creates it if necessary. May block. */
@@ -43,7 +46,8 @@ public final class JobTable {
         Key key = new Key(caller.userId(), UnixSessions.findJobSessionId(sessionId));
         String name = "mount:" + UnixSessions.readCommandName(caller.threadId()) + ":" + key.sessionId();
         synchronized (this) {
-            Job job = jobs.computeIfAbsent(key, unused -> new Job(new JobStorage(storage, caller.userId(), name)));
+            Job job = jobs.computeIfAbsent(key, unused -> new Job(storage, caller.userId(), key.sessionId(), name));
+            job.threadId = caller.threadId();
             job.missedScanCount = 0;
             recentJobs.put(new Key(caller.userId(), sessionId), job);
             return job;

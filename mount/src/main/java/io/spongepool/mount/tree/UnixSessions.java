@@ -57,6 +57,11 @@ final class UnixSessions {
         return sessionId;
     }
 
+    /** Returns whether the process that started a session still exists. It never blocks. */
+    static boolean hasLeader(int sessionId) {
+        return getsid(sessionId) == sessionId;
+    }
+
     /** Returns the printable name of a thread's program, or {@code unknown}. */
     static String readCommandName(int threadId) {
         try {

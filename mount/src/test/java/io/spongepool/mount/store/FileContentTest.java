@@ -34,7 +34,7 @@ final class FileContentTest {
                         .start();
                 LocalDisk disk = new LocalDisk(directory)) {
             Storage storage = new Storage(cluster.getNode(0).getSocket(), List.of(disk), new MetadataBudget(64 * MIB));
-            JobStorage job = new JobStorage(storage, ProcessUsers.OWN_USER_ID, "test");
+            JobStorage job = new JobStorage(storage, ProcessUsers.OWN_USER_ID, "test", () -> 0);
             FileContent content = new FileContent(job);
             byte[] expected = new byte[16 * MIB];
             long maxStoredBytes = 0;
@@ -82,7 +82,7 @@ final class FileContentTest {
             // The limit allows about 1,000 extents.
             Storage storage =
                     new Storage(directory.resolve("missing.sock"), List.of(disk), new MetadataBudget(220_000));
-            FileContent content = new FileContent(new JobStorage(storage, 1, "test"));
+            FileContent content = new FileContent(new JobStorage(storage, 1, "test", () -> 0));
             byte[] expected = new byte[32 * MIB];
             byte[] page = new byte[4096];
             Random random = new Random(1);
@@ -105,7 +105,7 @@ final class FileContentTest {
         try (LocalDisk disk = new LocalDisk(directory)) {
             Storage storage =
                     new Storage(directory.resolve("missing.sock"), List.of(disk), new MetadataBudget(100_000));
-            FileContent content = new FileContent(new JobStorage(storage, 1, "test"));
+            FileContent content = new FileContent(new JobStorage(storage, 1, "test", () -> 0));
             content.writeBytes(0, buffer.clear());
 
             assertThatThrownBy(() -> {
@@ -117,7 +117,7 @@ final class FileContentTest {
             assertThatThrownBy(() -> readRange(content, 0, MIB)).hasMessageContaining("has failed");
             assertThatThrownBy(content::syncContent).hasMessageContaining("has reached its limit");
             assertThat(readRange(content, 0, MIB / 2).remaining()).isEqualTo(MIB / 2);
-            new FileContent(new JobStorage(storage, 2, "other")).writeBytes(0, buffer.clear());
+            new FileContent(new JobStorage(storage, 2, "other", () -> 0)).writeBytes(0, buffer.clear());
             content.truncateContent(MIB / 2);
             content.writeBytes(MIB / 2, buffer.clear());
             content.syncContent();

@@ -98,7 +98,7 @@ public final class NodeAdminHandler implements AdminHandler {
     }
 
     private static String formatMetrics(NodeSnapshot snapshot) {
-        return snapshot.listSamples().stream()
+        return snapshot.listFlatSamples().stream()
                 .map(sample -> sample.getFlatName() + "=" + sample.value())
                 .collect(Collectors.joining(
                         "\n", "STATE=" + snapshot.status().summary().state() + "\n", "\n"));

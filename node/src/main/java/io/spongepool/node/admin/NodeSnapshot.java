@@ -2,6 +2,7 @@ package io.spongepool.node.admin;
 
 import io.spongepool.core.admin.NodeStatus;
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.message.TenantUsage;
 import io.spongepool.core.status.Build;
 import io.spongepool.core.status.LatencyHistogram;
 import io.spongepool.core.status.Metric;
@@ -12,6 +13,7 @@ import io.spongepool.protocol.WaitCause;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +22,15 @@ import java.util.stream.Stream;
  * @param hostMetrics the metrics that the state machines do not have, such as those of the network
  */
 public record NodeSnapshot(NodeStatus status, Map<Metric, Long> hostMetrics) {
+    private static final int MAX_TENANT_LABEL_COUNT = 20;
+
+    /** Omits the samples whose labels are users' text, which cannot be part of a name. */
+    public List<MetricSample> listFlatSamples() {
+        return listSamples().stream()
+                .filter(sample -> !sample.labels().containsKey("tenant"))
+                .toList();
+    }
+
     public List<MetricSample> listSamples() {
         return Stream.of(Metric.values()).flatMap(this::streamSamples).toList();
     }
@@ -40,6 +51,9 @@ public record NodeSnapshot(NodeStatus status, Map<Metric, Long> hostMetrics) {
             }
             case PLACED_BYTES_TOTAL -> streamTiers(metric, status.placedBytes());
             case STORED_BYTES -> streamTiers(metric, status.summary().storedBytes());
+            case TENANT_STORED_BYTES ->
+                streamTenants(metric, usage -> usage.storedBytes().getTotal());
+            case TENANT_MEMORY_BYTES -> streamTenants(metric, TenantUsage::memoryBytes);
             case TIER_READ_BYTES_TOTAL -> streamTiers(metric, status.activity().readBytes());
             case BLOCKED_SECONDS_TOTAL ->
                 Stream.of(WaitCause.values())
@@ -53,6 +67,23 @@ public record NodeSnapshot(NodeStatus status, Map<Metric, Long> hostMetrics) {
             default ->
                 Stream.of(new MetricSample(metric, Map.of(), hostMetrics.getOrDefault(metric, status.get(metric))));
         };
+    }
+
+    /** Every tenant's name has a colon, so none is {@code other}. */
+    private Stream<MetricSample> streamTenants(Metric metric, ToLongFunction<TenantUsage> bytes) {
+        List<TenantUsage> usages = status.summary().inferDetails().tenants();
+        return Stream.concat(
+                usages.stream()
+                        .limit(MAX_TENANT_LABEL_COUNT)
+                        .map(usage ->
+                                new MetricSample(metric, Map.of("tenant", usage.name()), bytes.applyAsLong(usage))),
+                Stream.of(new MetricSample(
+                        metric,
+                        Map.of("tenant", "other"),
+                        usages.stream()
+                                .skip(MAX_TENANT_LABEL_COUNT)
+                                .mapToLong(bytes)
+                                .sum())));
     }
 
     private MetricSample createLatencySample(Operation operation) {

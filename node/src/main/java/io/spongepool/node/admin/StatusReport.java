@@ -115,12 +115,7 @@ public record StatusReport(
                     summary.node().rack(),
                     summary.state(),
                     summary.lentBytes(),
-                    // Each chunk in lent pool memory also takes disk space.
-                    Math.min(
-                            summary.load().lendLimitBytes(),
-                            summary.lentBytes()
-                                    + summary.load().diskFreeBytes()
-                                    + details.reserved().getFreeBytes()),
+                    summary.getLendableBytes(),
                     details.reserved().usedBytes(),
                     details.reserved().limitBytes(),
                     summary.heldDiskBytes(),
@@ -140,11 +135,12 @@ public record StatusReport(
         }
     }
 
-    /** One session, and the address of the node that owns it. {@code activity} is null where it is unknown. */
+    /** One session, and the address of the node that owns it. {@code activity} is null and {@code tenant} empty where they are unknown. */
     public record SessionRow(
             String id,
             String node,
             String taskName,
+            String tenant,
             long userId,
             long processId,
             int fileCount,
@@ -157,6 +153,7 @@ public record StatusReport(
         public SessionRow {
             id = Objects.requireNonNullElse(id, "");
             node = Objects.requireNonNullElse(node, "");
+            tenant = Objects.requireNonNullElse(tenant, "");
         }
 
         static SessionRow from(String node, SessionStatus session) {
@@ -165,6 +162,7 @@ public record StatusReport(
                     session.id().toString(),
                     node,
                     session.taskName(),
+                    session.tenant(),
                     Integer.toUnsignedLong(session.userId()),
                     session.processId(),
                     session.fileCount(),
@@ -188,8 +186,10 @@ public record StatusReport(
             TierBytes storedBytes,
             TierBytes writeBytesPerSecond,
             List<NodeRow> nodes,
-            List<DownNodeRow> downNodes) {
+            List<DownNodeRow> downNodes,
+            List<TenantRow> tenants) {
         public Cluster {
+            tenants = Objects.requireNonNullElse(tenants, List.of());
             downNodes = Objects.requireNonNullElse(downNodes, List.of());
         }
 
@@ -229,7 +229,8 @@ public record StatusReport(
                                             .map(session -> SessionRow.from(
                                                     member.node().address(), session))
                                             .toList()))
-                            .toList());
+                            .toList(),
+                    TenantRow.sumTenants(members));
         }
 
         private static long computeSum(List<NodeRow> nodes, ToLongFunction<NodeRow> column) {
@@ -239,7 +240,7 @@ public record StatusReport(
 
     public static StatusReport from(NodeSnapshot snapshot, @Nullable ClusterView view) {
         Map<String, Long> metrics = new TreeMap<>();
-        snapshot.listSamples()
+        snapshot.listFlatSamples()
                 .forEach(sample -> metrics.put(sample.getFlatName().toLowerCase(Locale.ROOT), sample.value()));
         NodeSummary self = snapshot.status().summary();
         // A tracker's copy of this node's summary is up to a report interval old.

@@ -53,8 +53,7 @@ record HostIdentity(
                 : config.find(Settings.RACK_ID);
         Set<Integer> adminUserIds = new HashSet<>();
         for (String user : config.find(Settings.ADMIN_USERS).orElse(List.of())) {
-            lookups.runRequiredQuery(Service.USER, user, () -> String.valueOf(HostProbe.resolveUserId(user)))
-                    .ifPresent(userId -> adminUserIds.add(Integer.valueOf(userId)));
+            resolveUserId(config, Settings.ADMIN_USERS, user).ifPresent(adminUserIds::add);
         }
         long linkBytesPerSecond = config.find(Settings.NETWORK_LINK_RATE)
                 .or(() -> HostProbe.readLinkRate(address))
@@ -65,6 +64,13 @@ record HostIdentity(
                 Set.copyOf(adminUserIds),
                 resolvePeerBindAddress(config),
                 resolveHttpBindAddress(config));
+    }
+
+    /** Returns nothing if the lookup fails at a restart and has no earlier result. */
+    static Optional<Integer> resolveUserId(NodeConfig config, Setting<?> setting, String user) throws ConfigException {
+        return config.getLookups()
+                .runRequiredQuery(Service.USER, user, () -> String.valueOf(HostProbe.resolveUserId(setting, user)))
+                .map(Integer::valueOf);
     }
 
     static NodeInfo createNodeInfo(NodeConfig config, String host, String rack) {

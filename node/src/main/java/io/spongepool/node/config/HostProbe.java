@@ -90,9 +90,9 @@ public final class HostProbe {
     }
 
     /** Asks {@code id}, which also knows the users of a directory service. */
-    static int resolveUserId(String user) throws ConfigException {
+    static int resolveUserId(Setting<?> setting, String user) throws ConfigException {
         boolean numeric = user.matches("\\d{1,10}") && Long.parseLong(user) <= MAX_USER_ID;
-        return Integer.parseUnsignedInt(numeric ? user : runCommand(Settings.ADMIN_USERS, "id", "-u", "--", user));
+        return Integer.parseUnsignedInt(numeric ? user : runCommand(setting, "id", "-u", "--", user));
     }
 
     private static String runCommand(Setting<?> setting, String... command) throws ConfigException {

@@ -3,6 +3,7 @@ package io.spongepool.node.config;
 import static io.spongepool.node.config.Settings.CORE_DEFAULTS;
 
 import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.TenantPolicy;
 import io.spongepool.core.message.NodeInfo;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -33,6 +34,7 @@ public final class NodeConfig implements CoreSettings {
     private final Map<String, String> values;
     private final HostLookups lookups;
     private final HostIdentity host;
+    private final TenantRules tenantRules;
 
     // Parsed once, because the state machines read them for every chunk.
     private final boolean compressionEnabled;
@@ -87,6 +89,7 @@ public final class NodeConfig implements CoreSettings {
         checkConsistency();
         lookups = new HostLookups(get(Settings.MEMORY_DIRECTORY), previousLookupsUsed);
         host = probeHost ? HostIdentity.probeHost(this) : HostIdentity.UNKNOWN;
+        tenantRules = probeHost ? TenantRules.resolveRules(this) : TenantRules.NONE;
         linkBytesPerSecond = Math.min(
                 host.linkBytesPerSecond(),
                 Math.min(getLimit(Settings.NETWORK_SEND_RATE), getLimit(Settings.NETWORK_RECEIVE_RATE)));
@@ -230,6 +233,20 @@ public final class NodeConfig implements CoreSettings {
     @Override
     public long getUserTotalQuotaBytes() {
         return userTotalQuotaBytes;
+    }
+
+    public TenantRules getTenantRules() {
+        return tenantRules;
+    }
+
+    @Override
+    public TenantPolicy getTenantPolicy(String tenant) {
+        return tenantRules.getPolicy(tenant);
+    }
+
+    @Override
+    public boolean hasTenantLimits() {
+        return tenantRules.hasLimits();
     }
 
     @Override

@@ -57,7 +57,7 @@ public final class Settings {
             "admin.users",
             NONE,
             createListParser(NAME, 16),
-            "Unix users, by name or number, who may reclaim, drain, dismiss nodes and end sessions besides root and the node's user. The YARN service needs the NodeManager's user here.");
+            "Unix users, by name or number, who may reclaim, drain, dismiss nodes, end sessions and assign tenants besides root and the node's user. The YARN service needs the NodeManager's user here.");
     public static final Setting<String> MACHINE_ID = defineSetting(
             "machine.id",
             AUTO,
@@ -206,6 +206,36 @@ public final class Settings {
             "The bytes that one session may store in all tiers together, without parity. Further writes are refused, as in a full cluster.");
     public static final Setting<Long> QUOTA_USER_TOTAL = defineSetting(
             "quota.user-total", NONE, SIZE, "The same limit for all sessions of one Unix user on this node.");
+    public static final Setting<List<TenantRules.Rule<Integer>>> TENANTS_WEIGHTS = defineSetting(
+            "tenants.weights",
+            NONE,
+            TenantRules.createParser(createIntegerParser(1, 1_000_000), true),
+            "The weights of [tenants](tenants.md) while memory is short, as in `queue:root.etl=3, user:alice=2`. All others have 1.");
+
+    public static final Setting<List<TenantRules.Rule<Long>>> TENANTS_MEMORY_LIMITS = defineSetting(
+            "tenants.memory-limits",
+            NONE,
+            TenantRules.createParser(Settings::parseLimit, true),
+            "The memory that each tenant may occupy in the whole cluster, as in `queue:root.adhoc=2 TiB, user:*=100 GiB`. The rest goes to disk.");
+
+    public static final Setting<List<TenantRules.Rule<Long>>> TENANTS_TOTAL_LIMITS = defineSetting(
+            "tenants.total-limits",
+            NONE,
+            TenantRules.createParser(Settings::parseLimit, true),
+            "The same for all tiers together, without parity. Further writes are refused, as in a full cluster.");
+
+    public static final Setting<List<TenantRules.Rule<String>>> TENANTS_CLAIMS = defineSetting(
+            "tenants.claims",
+            NONE,
+            TenantRules.createParser(NAME, false),
+            "The tenants to which a Unix user may assign its own processes, as in `team:search=alice, team:*=airflow`.");
+
+    public static final Setting<Path> TENANTS_POD_LOG_DIRECTORY = defineSetting(
+            "tenants.pod-log-directory",
+            "/var/log/pods",
+            PATH,
+            "The kubelet's `podLogsDir`, whose entries give the namespace of each pod. The node must be able to list it.");
+
     public static final Setting<String> NETWORK_BIND = defineSetting(
             "network.bind",
             AUTO,
@@ -262,6 +292,10 @@ public final class Settings {
         Setting<T> setting = new Setting<>(key, defaultText, parser, description);
         ALL.add(setting);
         return setting;
+    }
+
+    private static long parseLimit(String text) {
+        return text.equalsIgnoreCase(NONE) ? Long.MAX_VALUE : SIZE.apply(text);
     }
 
     private static String formatDuration(Duration duration) {

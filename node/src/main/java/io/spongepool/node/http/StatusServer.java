@@ -107,6 +107,7 @@ public final class StatusServer implements AutoCloseable {
                 case "/" -> readResource("dashboard.html", "text/html");
                 case "/dashboard.css" -> readResource("dashboard.css", "text/css");
                 case "/dashboard.js",
+                        "/tenants.js",
                         "/chart.js",
                         "/dom.js",
                         "/format.js",

@@ -13,7 +13,9 @@ import java.util.concurrent.CompletionException;
 /** Serves one connection's administrative requests. */
 record AdminRequests(ClientIdentity client, ServerContext server, ReplyWriter replies) {
     void serveRequest(FrameHeader request, String name) {
-        if (request.type() != MessageType.GET_STATUS && !server.adminUserIds().contains(client.userId())) {
+        // The tenant service checks the permission for an assignment.
+        boolean restricted = request.type() != MessageType.GET_STATUS && request.type() != MessageType.ASSIGN_TENANT;
+        if (restricted && !server.adminUserIds().contains(client.userId())) {
             replies.sendError(
                     request,
                     ErrorCode.ACCESS_DENIED,
@@ -30,6 +32,8 @@ record AdminRequests(ClientIdentity client, ServerContext server, ReplyWriter re
             case END_SESSION -> handler.endSession(name);
             case DISMISS_NODE -> handler.dismissNode(name);
             case RESERVE_MEMORY -> handler.reserveMemory(name, request.offset());
+            case ASSIGN_TENANT ->
+                server.tenantService().assignTenant(server.describeRequester(client), name, request.offset());
             default -> throw new IllegalArgumentException(request.type() + " is not an administrative request");
         };
         var unused = result.whenComplete((value, error) -> {
@@ -39,7 +43,7 @@ record AdminRequests(ClientIdentity client, ServerContext server, ReplyWriter re
                 Throwable cause = error instanceof CompletionException ? requireNonNull(error.getCause()) : error;
                 replies.sendError(
                         request,
-                        ErrorCode.INVALID_REQUEST,
+                        cause instanceof SecurityException ? ErrorCode.ACCESS_DENIED : ErrorCode.INVALID_REQUEST,
                         Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
             }
         });

@@ -67,6 +67,7 @@ public final class LocalServer implements AutoCloseable {
             SpillService spillService,
             GrantService grantService,
             AdminHandler adminHandler,
+            TenantService tenantService,
             ByteBufAllocator allocator,
             Executor core)
             throws IOException {
@@ -81,6 +82,7 @@ public final class LocalServer implements AutoCloseable {
                 spillService,
                 grantService,
                 adminHandler,
+                tenantService,
                 core,
                 adminUserIds,
                 allocator,

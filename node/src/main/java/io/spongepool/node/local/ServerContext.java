@@ -19,10 +19,15 @@ record ServerContext(
         SpillService spillService,
         GrantService grantService,
         AdminHandler adminHandler,
+        TenantService tenantService,
         Executor core,
         Set<Integer> adminUserIds,
         ByteBufAllocator allocator,
         MemoryBudget appendBudget,
         MemoryBudget readBudget,
         TransferDirectory segmentDirectory,
-        Map<SessionId, SessionHandler> attachments) {}
+        Map<SessionId, SessionHandler> attachments) {
+    TenantService.Requester describeRequester(ClientIdentity client) {
+        return new TenantService.Requester(client.userId(), client.processId(), adminUserIds.contains(client.userId()));
+    }
+}

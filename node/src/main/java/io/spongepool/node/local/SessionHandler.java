@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** Applies one connection's requests to the session that it has authenticated. Use it only on the core executor. */
 final class SessionHandler {
     private final ClientIdentity client;
-    private final boolean administrator;
+    private final TenantService.Requester requester;
+    private final TenantService tenants;
     private final SpillService service;
     private final GrantService grants;
     private final Executor core;
@@ -44,7 +45,8 @@ final class SessionHandler {
 
     SessionHandler(ClientIdentity client, ServerContext server, ClientConnection connection) {
         this.client = client;
-        this.administrator = server.adminUserIds().contains(client.userId());
+        this.requester = server.describeRequester(client);
+        this.tenants = server.tenantService();
         this.service = server.spillService();
         this.grants = server.grantService();
         this.core = server.core();
@@ -60,7 +62,7 @@ final class SessionHandler {
             return;
         }
         int userId = identity.userId() == SessionRequest.OWN_USER ? client.userId() : identity.userId();
-        if (userId != client.userId() && !administrator) {
+        if (userId != client.userId() && !requester.administrator()) {
             replies.sendError(
                     request,
                     ErrorCode.ACCESS_DENIED,
@@ -71,6 +73,7 @@ final class SessionHandler {
         }
         Callback<SessionStatus> callback = createCallback(request, status -> {
             sessionId = identity.id();
+            tenants.trackSession(sessionId, requester, identity.processId());
             reportsWaits = version >= ProtocolVersion.WAITS_VERSION;
             if (reportsWaits && request.type() == MessageType.OPEN_SESSION) {
                 // The node's own estimate would count until the client's first report.

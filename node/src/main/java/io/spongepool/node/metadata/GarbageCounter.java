@@ -23,6 +23,8 @@ final class GarbageCounter {
             bytesBySession.merge(deleted.sessionNumber(), length, Long::sum);
         } else if (record instanceof LogRecord.SessionOpened opened) {
             bytesBySession.merge(opened.sessionNumber(), length, Long::sum);
+        } else if (record instanceof LogRecord.TenantAssigned assigned) {
+            bytesBySession.merge(assigned.sessionNumber(), length, Long::sum);
         } else if (record instanceof LogRecord.SessionClosed closed) {
             garbageBytes += length + Objects.requireNonNullElse(bytesBySession.remove(closed.sessionNumber()), 0L);
         } else if (record instanceof LogRecord.CopyMoved) {

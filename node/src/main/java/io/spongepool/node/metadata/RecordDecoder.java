@@ -52,6 +52,7 @@ final class RecordDecoder {
                         readVarint(),
                         readDescriptor(),
                         new TierBytes(input.getLong(), input.getLong(), input.getLong(), input.getLong()));
+            case RecordTags.TENANT_ASSIGNED -> new LogRecord.TenantAssigned(readVarint(), readString());
             case RecordTags.SESSION_CLOSED -> new LogRecord.SessionClosed(readVarint());
             case RecordTags.FILE_UPDATED ->
                 new LogRecord.FileUpdated(readVarint(), readVarint(), readChunks(), input.get() != 0);

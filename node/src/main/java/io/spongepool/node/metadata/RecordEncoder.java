@@ -51,6 +51,10 @@ final class RecordEncoder {
             writeVarint(freed.sequence());
         } else if (record instanceof LogRecord.SessionOpened opened) {
             writeSession(opened);
+        } else if (record instanceof LogRecord.TenantAssigned assigned) {
+            output.writeByte(RecordTags.TENANT_ASSIGNED);
+            writeVarint(assigned.sessionNumber());
+            writeString(assigned.tenant());
         } else if (record instanceof LogRecord.SessionClosed closed) {
             output.writeByte(RecordTags.SESSION_CLOSED);
             writeVarint(closed.sessionNumber());

@@ -14,6 +14,9 @@ final class RecordTags {
     /** Since version 3. */
     static final int COPY_MOVED = 10;
 
+    /** Since version 3. */
+    static final int TENANT_ASSIGNED = 11;
+
     // A chunk's tag is a location type and flags.
     static final int MISSING = 0;
     static final int STAGED = 1;

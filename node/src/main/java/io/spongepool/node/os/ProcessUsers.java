@@ -25,6 +25,11 @@ public record ProcessUsers(int realId, int effectiveId, int savedId, int fileSys
         }
     }
 
+    /** Returns false too if the process has ended or is hidden. */
+    public static boolean hasOnlyUser(int processId, int userId) {
+        return find(processId).filter(users -> users.hasOnlyUser(userId)).isPresent();
+    }
+
     /** Returns false for a process of another user that runs a set-user-id program of {@code userId}. */
     boolean hasOnlyUser(int userId) {
         return equals(new ProcessUsers(userId, userId, userId, userId));

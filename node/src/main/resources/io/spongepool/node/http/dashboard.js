@@ -4,6 +4,7 @@ import { createFragment, formatCount, formatSize, getParameter, sumTiers } from 
 import { findMatches, formatVersion, renderNodes } from "./nodes.js";
 import { renderProblems } from "./problems.js";
 import { renderSessions } from "./sessions.js";
+import { renderTenants } from "./tenants.js";
 import { renderWaits } from "./waits.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
@@ -40,6 +41,7 @@ function renderReport() {
   renderProblems(latestReport);
   renderTotals(shownReport.cluster);
   renderSessions(shownReport.cluster);
+  renderTenants(shownReport.cluster);
   renderWaits(shownReport.cluster);
   renderTiers(shownReport.cluster);
   renderNodes(shownReport);

@@ -18,6 +18,10 @@ export function formatCount(count, noun) {
   return `${count} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+export function formatTenant(name) {
+  return name || "unknown";
+}
+
 export function sumTiers(tierBytes) {
   return Object.values(tierBytes).reduce((sum, bytes) => sum + bytes, 0);
 }

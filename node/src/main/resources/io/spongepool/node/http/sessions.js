@@ -1,10 +1,10 @@
 import { createElement, updateContent } from "./dom.js";
-import { TIER_NAMES, createNodeLink, createTaskName, formatSize, sumTiers } from "./format.js";
+import { TIER_NAMES, createNodeLink, createTaskName, formatSize, formatTenant, sumTiers } from "./format.js";
 import { createActivityDetails } from "./waits.js";
 
 const ROW_COUNT = 10;
 
-function createTierBar(tierBytes, scaleBytes) {
+export function createTierBar(tierBytes, scaleBytes) {
   return createElement("div", { class: "tier-bar" }, ...Object.keys(TIER_NAMES).map((tier) =>
     createElement("div", { class: tier, style: { width: `${(100 * tierBytes[tier]) / Math.max(1, scaleBytes)}%` } })));
 }
@@ -29,7 +29,7 @@ export function createSessionDetails(node) {
     const details = createElement("div", { class: "session", "data-key": session.id }, createTaskName(session.taskName));
     details.append(createTierBar(session.storedBytes, sessions[0].totalBytes));
     details.append(createElement("small", {}, formatSize(session.totalBytes),
-      `; user ${session.userId}; process ${session.processId}; session ${session.id.slice(0, 12)}`),
+      `; tenant ${formatTenant(session.tenant)}; user ${session.userId}; process ${session.processId}; session ${session.id.slice(0, 12)}`),
     ...createActivityDetails(session.activity));
     return details;
   });

@@ -27,7 +27,11 @@ final class NodeConfigTest {
         for (Method getter : CoreSettings.class.getMethods()) {
             // This limit follows the JVM's heap.
             if (!getter.getName().equals("getMetadataBytes")) {
-                assertThat(getter.invoke(config)).as(getter.getName()).isEqualTo(getter.invoke(Settings.CORE_DEFAULTS));
+                Object[] arguments =
+                        getter.getName().equals("getTenantPolicy") ? new Object[] {"user:1"} : new Object[0];
+                assertThat(getter.invoke(config, arguments))
+                        .as(getter.getName())
+                        .isEqualTo(getter.invoke(Settings.CORE_DEFAULTS, arguments));
             }
         }
     }

@@ -33,6 +33,7 @@ class ConnectionAcceptorTest {
                         null,
                         null,
                         null,
+                        null,
                         Runnable::run,
                         Set.of(ADMIN_USER_ID),
                         ByteBufAllocator.DEFAULT,

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.api.TenantPolicy;
 import io.spongepool.core.message.DiskService;
 import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.Load;
@@ -18,6 +19,8 @@ import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.message.Roster;
 import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.message.StableIds;
+import io.spongepool.core.message.TenantState;
+import io.spongepool.core.message.TenantUsage;
 import io.spongepool.core.status.Build;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Problem;
@@ -51,7 +54,10 @@ public final class TestMessages {
                     new TierBytes(15, 16, 17, 18),
                     19,
                     20,
-                    List.of(new SessionActivity.HolderWait("holder", 21)))));
+                    List.of(new SessionActivity.HolderWait("holder", 21))),
+            "queue:队列"));
+    private static final List<TenantUsage> TENANTS =
+            List.of(new TenantUsage("queue:队列", new TenantPolicy(1, 2, 3), 4, new TierBytes(5, 6, 7, 8), 9, 10, 11));
 
     private TestMessages() {}
 
@@ -69,7 +75,12 @@ public final class TestMessages {
                 "任务",
                 13,
                 new NodeSummary.Details(
-                        new Build("1.2", "abc"), 14, List.of(Problem.createCritical("Title", "Message")), SESSIONS));
+                        new Build("1.2", "abc"),
+                        14,
+                        List.of(Problem.createCritical("Title", "Message")),
+                        SESSIONS,
+                        new NodeSummary.ReservedUsage(15, 16),
+                        TENANTS));
         return List.of(
                 createPut(allocator, createRandomBytes(3000, 1)),
                 new PeerMessage.PutReply(1, LOAD, PeerMessage.PutResult.BUSY, new DiskService(2, false)),
@@ -85,7 +96,10 @@ public final class TestMessages {
                 new PeerMessage.Evict(1, List.of(2L)),
                 new PeerMessage.Report(summary),
                 new PeerMessage.SampleRequest(1, 2),
-                new PeerMessage.SampleReply(1, LOAD, 2, List.of(new Member(NODE, LOAD))),
+                new PeerMessage.SampleReply(1, LOAD, 2, List.of(new Member(NODE, LOAD)), List.of("user:1")),
+                new PeerMessage.TenantReport(TENANTS),
+                new PeerMessage.TenantStates(1, 5, List.of(new TenantState("user:1", 2, 3, 4))),
+                new PeerMessage.ReleaseCopies(1, List.of(2L, 3L)),
                 new PeerMessage.SummaryRequest(1),
                 new PeerMessage.SummaryReply(
                         1, LOAD, List.of(summary, summary), new Roster(2, List.of(new SilentMember(NODE, 3, true)))),

@@ -13,6 +13,7 @@ public final class SessionState {
     public final Path socket;
     public final String taskName;
     public final int userId;
+    public final int processId;
 
     /** The session's id, its token and the secret in the names of its task files, with 16 bytes each. */
     public final ByteBuffer randomBytes;
@@ -21,10 +22,11 @@ public final class SessionState {
     public volatile long expectedBytes;
     public volatile boolean closed;
 
-    public SessionState(Path socket, String taskName, int userId) throws IOException {
+    public SessionState(Path socket, String taskName, int userId, int processId) throws IOException {
         this.socket = socket;
         this.taskName = taskName;
         this.userId = userId;
+        this.processId = processId;
         randomBytes = RandomBytes.readBytes(6 * Long.BYTES);
         String namePrefix = InitialGrant.formatSegmentPrefix(randomBytes.getLong(0), randomBytes.getLong(8))
                 + Long.toHexString(randomBytes.getLong(32))

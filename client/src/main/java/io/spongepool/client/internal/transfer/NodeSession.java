@@ -118,7 +118,13 @@ public final class NodeSession {
         SessionId id = new SessionId(random.getLong(), random.getLong());
         String containerId = Objects.toString(System.getenv("CONTAINER_ID"), "");
         identity = new SessionRequest(
-                        id, random.getLong(), random.getLong(), session.taskName, containerId, session.userId)
+                        id,
+                        random.getLong(),
+                        random.getLong(),
+                        session.taskName,
+                        containerId,
+                        session.userId,
+                        session.processId)
                 .encode();
         blockFormat = new BlockFormat(id);
         connection = new NodeConnection(session.socket, lock, resources);

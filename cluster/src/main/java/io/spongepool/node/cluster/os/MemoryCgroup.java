@@ -36,8 +36,16 @@ public final class MemoryCgroup implements AutoCloseable {
         return Optional.of(new MemoryCgroup(directory));
     }
 
+    public Path getDirectory() {
+        return directory;
+    }
+
     /** Returns a command that joins the cgroup and executes its arguments. */
     public List<String> getCommandPrefix() {
+        return createCommandPrefix(directory);
+    }
+
+    public static List<String> createCommandPrefix(Path directory) {
         return List.of(
                 "sh",
                 "-c",

@@ -86,6 +86,7 @@ public final class PlacementState {
         // An eviction frees local memory, but the next chunks there would be read from the disk too.
         boolean memoryLasts = displaces || !session.isLocalMemoryEvicted();
         if (hasSpace && hasMemory && memoryLasts && burstBytes >= requiredBytes) {
+            session.setShortOfMemory(false);
             // This costs nothing, so a small spill opens no connection.
             return new Decision(Action.LOCAL, 0, true);
         }
@@ -97,6 +98,11 @@ public final class PlacementState {
                         context.settings,
                         2L * slotBytes + session.getFlushingBytes().get()));
         Availability local = getLocalAvailability(hasSpace);
+        boolean cleanCopyPossible = !(hasMemory && memoryLasts) && cleanCopies.canCopy(chunk);
+        session.setShortOfMemory(!hasMemory
+                && !offer.hasMemory()
+                && !cleanCopyPossible
+                && session.isWithinQuota(context.settings, 2L * slotBytes));
 
         Action action = PlacementPlanner.planNextChunks(new PlacementPlanner.Snapshot(
                 new PlacementPlanner.Path(
@@ -107,7 +113,7 @@ public final class PlacementState {
                         offer.congested(),
                         window.getBytesPerSecond()),
                 offer.width(),
-                !(hasMemory && memoryLasts) && cleanCopies.canCopy(chunk),
+                cleanCopyPossible,
                 context.settings.getLinkBytesPerSecond(),
                 Math.max(1, offer.diskBytesPerSecond()),
                 session.getBytesToRead(),

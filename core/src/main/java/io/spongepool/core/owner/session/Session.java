@@ -57,6 +57,10 @@ public final class Session {
     /** The same for all sessions of this session's user. */
     final ByteCounter userMemoryBytes;
 
+    private Tenant tenant;
+    private boolean shortOfMemory;
+    private long requestedReadBytes;
+
     /** The chunks with a clean copy, by the tier of their committed location. */
     private TierBytes cleanCopyBytes = TierBytes.ZERO;
 
@@ -84,11 +88,53 @@ public final class Session {
     private boolean read;
     private long detachNanos;
 
-    Session(long number, SessionDescriptor descriptor, ByteCounter userMemoryBytes, MetadataBudget metadata) {
+    Session(
+            long number,
+            SessionDescriptor descriptor,
+            ByteCounter userMemoryBytes,
+            Tenant tenant,
+            MetadataBudget metadata) {
         this.metadata = metadata;
         this.number = number;
         this.descriptor = descriptor;
         this.userMemoryBytes = userMemoryBytes;
+        this.tenant = tenant;
+    }
+
+    public Tenant getTenant() {
+        return tenant;
+    }
+
+    void setTenant(Tenant newTenant) {
+        tenant.chargeMemory(-memoryBytes.get());
+        newTenant.chargeMemory(memoryBytes.get());
+        tenant = newTenant;
+    }
+
+    public boolean hasAssignedTenant() {
+        return !tenant.getName().equals(Tenant.formatUserTenant(descriptor.userId()));
+    }
+
+    /** Returns whether the last placement has found no free memory, although the quotas allowed some. */
+    public boolean isShortOfMemory() {
+        return shortOfMemory;
+    }
+
+    public void setShortOfMemory(boolean value) {
+        shortOfMemory = value;
+    }
+
+    public long getRequestedReadBytes() {
+        return requestedReadBytes;
+    }
+
+    public void addRequestedReadBytes(int bytes) {
+        requestedReadBytes += bytes;
+    }
+
+    /** Returns what counts toward a quota for all tiers. */
+    long getTotalBytes() {
+        return storedBytes.getTotal() + appendingBytes.get() + grantedBytes;
     }
 
     public long getNumber() {
@@ -260,7 +306,7 @@ public final class Session {
     public long getMemoryQuotaRoomBytes(CoreSettings settings) {
         return Math.min(
                 settings.getSessionMemoryQuotaBytes() - memoryBytes.get(),
-                settings.getUserMemoryQuotaBytes() - userMemoryBytes.get());
+                Math.min(settings.getUserMemoryQuotaBytes() - userMemoryBytes.get(), tenant.getMemoryRoomBytes()));
     }
 
     /** Removes a file, and returns it if it existed. */
@@ -319,6 +365,7 @@ public final class Session {
     public void chargeMemory(long delta) {
         memoryBytes.add(delta);
         userMemoryBytes.add(delta);
+        tenant.chargeMemory(delta);
     }
 
     /** Returns the status without the task's own files, which its client adds. */
@@ -338,7 +385,13 @@ public final class Session {
                 descriptor.processId(),
                 (int) Math.min(Integer.MAX_VALUE, files.size() + usage.fileCount()),
                 writtenBytes.plus(Tier.LOCAL_MEMORY, usage.writtenBytes()),
-                storedBytes.plus(Tier.LOCAL_MEMORY, Math.min(usage.storedBytes(), grantedBytes)));
+                storedBytes.plus(Tier.LOCAL_MEMORY, Math.min(usage.storedBytes(), grantedBytes)),
+                null,
+                tenant.getName());
+    }
+
+    public LogRecord toTenantRecord() {
+        return new LogRecord.TenantAssigned(number, tenant.getName());
     }
 
     public LogRecord toRecord() {

@@ -46,6 +46,7 @@ public final class SessionTable {
     private final Consumer<OwnedFile> fileReleaser;
     private final Map<SessionId, Session> sessions = new LinkedHashMap<>();
     private final Map<Integer, ByteCounter> memoryByUser = new HashMap<>();
+    private final TenantTable tenants;
     private final List<Consumer<Session>> endListeners = new ArrayList<>();
 
     /** The sessions that have ended since a start with an empty log, while earlier clients may return. Otherwise null. */
@@ -58,6 +59,35 @@ public final class SessionTable {
     public SessionTable(NodeContext context, Consumer<OwnedFile> fileReleaser) {
         this.context = context;
         this.fileReleaser = fileReleaser;
+        tenants = new TenantTable(context.settings);
+    }
+
+    public TenantTable getTenants() {
+        return tenants;
+    }
+
+    /** Does nothing if the session has ended. */
+    public void assignTenant(SessionId id, String tenant) {
+        Session session = sessions.get(id);
+        if (session != null && !session.getTenant().getName().equals(tenant)) {
+            moveSession(session, tenant);
+            // A snapshot has the tenant too, and a full log must keep its room for releases.
+            if (context.environment.metadataLog().canGrow()) {
+                context.appendRecord(session.toTenantRecord());
+            }
+        }
+    }
+
+    /** Changes the tenant of a session without logging it. */
+    public void moveSession(Session session, String tenant) {
+        leaveTenant(session);
+        session.setTenant(tenants.getOrCreate(tenant));
+        session.getTenant().sessions.add(session);
+    }
+
+    private void leaveTenant(Session session) {
+        session.getTenant().sessions.remove(session);
+        tenants.removeIfUnused(session.getTenant());
     }
 
     public @Nullable Session find(SessionId id) {
@@ -111,7 +141,9 @@ public final class SessionTable {
                 number,
                 descriptor,
                 memoryByUser.computeIfAbsent(descriptor.userId(), unused -> new ByteCounter("user memory")),
+                tenants.getOrCreate(Tenant.formatUserTenant(descriptor.userId())),
                 context.metadata);
+        session.getTenant().sessions.add(session);
         sessions.put(descriptor.id(), session);
         return session;
     }
@@ -120,6 +152,7 @@ public final class SessionTable {
     public void remove(Session session) {
         sessions.remove(session.getDescriptor().id());
         session.markClosed();
+        leaveTenant(session);
     }
 
     public void close(Session session) {

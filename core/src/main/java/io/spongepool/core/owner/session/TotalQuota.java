@@ -23,7 +23,7 @@ public final class TotalQuota {
 
     /** Returns the refusal of {@code additionalBytes} more for {@code session}, or null if they are within the quotas. */
     public @Nullable Failure findViolation(Session session, long additionalBytes) {
-        return findViolation(session, additionalBytes, TotalQuota::getTotalBytes);
+        return findViolation(session, additionalBytes, Session::getTotalBytes);
     }
 
     /**
@@ -32,13 +32,16 @@ public final class TotalQuota {
      */
     public boolean tryRevokeGrants(Session session, long additionalBytes) {
         if (findViolation(session, additionalBytes) == null
-                || findViolation(session, additionalBytes, other -> getTotalBytes(other) - other.getRevocableBytes())
+                || findViolation(session, additionalBytes, other -> other.getTotalBytes() - other.getRevocableBytes())
                         != null) {
             return false;
         }
         session.revocationNanos = context.getNanos();
         if (context.settings.getUserTotalQuotaBytes() != Long.MAX_VALUE) {
             streamUserSessions(session).forEach(other -> other.revocationNanos = session.revocationNanos);
+        }
+        if (session.getTenant().getPolicy().totalLimitBytes() != Long.MAX_VALUE) {
+            session.getTenant().sessions.forEach(other -> other.revocationNanos = session.revocationNanos);
         }
         return true;
     }
@@ -52,12 +55,14 @@ public final class TotalQuota {
     public long getRoomBytes(Session session) {
         long userQuotaBytes = context.settings.getUserTotalQuotaBytes();
         return Math.min(
-                context.settings.getSessionTotalQuotaBytes() - getTotalBytes(session),
+                Math.min(
+                        context.settings.getSessionTotalQuotaBytes() - session.getTotalBytes(),
+                        getTenantRoomBytes(session.getTenant(), Session::getTotalBytes)),
                 userQuotaBytes == Long.MAX_VALUE
                         ? userQuotaBytes
                         : userQuotaBytes
                                 - streamUserSessions(session)
-                                        .mapToLong(TotalQuota::getTotalBytes)
+                                        .mapToLong(Session::getTotalBytes)
                                         .sum());
     }
 
@@ -70,6 +75,13 @@ public final class TotalQuota {
         if (usage.applyAsLong(session) + additionalBytes > sessionQuotaBytes) {
             return createRefusal("The session", "quota.session-total", sessionQuotaBytes);
         }
+        Tenant tenant = session.getTenant();
+        if (additionalBytes > getTenantRoomBytes(tenant, usage)) {
+            return new Failure(
+                    Failure.Kind.NO_SPACE,
+                    "Tenant " + tenant.getName() + " would exceed its limit of "
+                            + Text.formatMebibytes(tenant.getPolicy().totalLimitBytes()) + " in tenants.total-limits");
+        }
         long userQuotaBytes = context.settings.getUserTotalQuotaBytes();
         int userId = session.getDescriptor().userId();
         return userQuotaBytes != Long.MAX_VALUE
@@ -78,14 +90,17 @@ public final class TotalQuota {
                 : null;
     }
 
+    private static long getTenantRoomBytes(Tenant tenant, ToLongFunction<Session> usage) {
+        long limitBytes = tenant.getLocalTotalLimitBytes();
+        return limitBytes == Long.MAX_VALUE
+                ? limitBytes
+                : limitBytes - tenant.sessions.stream().mapToLong(usage).sum();
+    }
+
     private Stream<Session> streamUserSessions(Session session) {
         int userId = session.getDescriptor().userId();
         return sessions.getSessions().stream()
                 .filter(other -> other.getDescriptor().userId() == userId);
-    }
-
-    private static long getTotalBytes(Session session) {
-        return session.getStoredBytes().getTotal() + session.getAppendingBytes().get() + session.getGrantedBytes();
     }
 
     private static Failure createRefusal(String subject, String setting, long quotaBytes) {

@@ -1,6 +1,7 @@
 package io.spongepool.core.owner.session;
 
 import io.spongepool.core.api.SessionDescriptor;
+import io.spongepool.core.api.TenantPolicy;
 import io.spongepool.core.common.ByteCounter;
 import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.log.Location;
@@ -16,6 +17,7 @@ public final class TestFiles {
                 new SessionDescriptor(
                         new SessionId(0, number), new SessionDescriptor.Token(0, number), "task", "", 0, 0, 0),
                 new ByteCounter("user memory"),
+                new Tenant("user:0", TenantPolicy.DEFAULT, () -> {}),
                 new MetadataBudget(Long.MAX_VALUE));
     }
 

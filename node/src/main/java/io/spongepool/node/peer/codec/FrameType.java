@@ -35,7 +35,10 @@ public enum FrameType {
     RETAIN_CLEAN_COPIES,
     ANNOUNCE_READS(4),
     CLEAN_COPIES_LOST(4),
-    ANNOUNCE_WRITES(4);
+    ANNOUNCE_WRITES(4),
+    TENANT_REPORT(4),
+    TENANT_STATES(4),
+    RELEASE_COPIES(4);
 
     private final int minVersion;
 

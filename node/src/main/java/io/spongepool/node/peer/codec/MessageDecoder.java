@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.api.Payload;
+import io.spongepool.core.api.TenantPolicy;
 import io.spongepool.core.message.DiskService;
 import io.spongepool.core.message.HeldChunks;
 import io.spongepool.core.message.Load;
@@ -17,6 +18,8 @@ import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.message.Roster;
 import io.spongepool.core.message.SilentMember;
 import io.spongepool.core.message.StableIds;
+import io.spongepool.core.message.TenantState;
+import io.spongepool.core.message.TenantUsage;
 import io.spongepool.core.status.Build;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Problem;
@@ -121,6 +124,15 @@ final class MessageDecoder {
             case ANNOUNCE_WRITES -> new PeerMessage.AnnounceWrites(readLong(), readLong());
             case ANNOUNCE_READS -> new PeerMessage.AnnounceReads(readLong(), readLong(), readLong(), readSequences());
             case CLEAN_COPIES_LOST -> new PeerMessage.CleanCopiesLost(readLong(), readSequences(), readSequences());
+            case TENANT_REPORT -> new PeerMessage.TenantReport(readTenantUsages());
+            case TENANT_STATES ->
+                new PeerMessage.TenantStates(
+                        readInt(),
+                        readInt(),
+                        readList(
+                                TenantUsage.MAX_COUNT,
+                                () -> new TenantState(readString(), readLong(), readLong(), readLong())));
+            case RELEASE_COPIES -> new PeerMessage.ReleaseCopies(readLong(), readSequences());
             case EVICT -> new PeerMessage.Evict(readLong(), readSequences());
             case REPORT -> new PeerMessage.Report(readSummary());
             case SAMPLE_REQUEST ->
@@ -130,7 +142,8 @@ final class MessageDecoder {
                         readLong(),
                         readLoad(),
                         readInt(),
-                        readList(PeerMessage.MAX_MEMBER_COUNT, () -> new Member(readNode(), readLoad())));
+                        readList(PeerMessage.MAX_MEMBER_COUNT, () -> new Member(readNode(), readLoad())),
+                        version >= 4 ? readList(TenantUsage.MAX_COUNT, this::readString) : List.of());
             case SUMMARY_REQUEST -> new PeerMessage.SummaryRequest(readLong());
             case SUMMARY_REPLY ->
                 new PeerMessage.SummaryReply(
@@ -206,7 +219,21 @@ final class MessageDecoder {
                 readLong(),
                 readList(MAX_PROBLEM_COUNT, () -> new Problem(readBoolean(), readString(), readString())),
                 readSessions(),
-                version >= 4 ? new NodeSummary.ReservedUsage(readLong(), readLong()) : NodeSummary.ReservedUsage.NONE);
+                version >= 4 ? new NodeSummary.ReservedUsage(readLong(), readLong()) : NodeSummary.ReservedUsage.NONE,
+                version >= 4 ? readTenantUsages() : List.of());
+    }
+
+    private List<TenantUsage> readTenantUsages() {
+        return readList(
+                TenantUsage.MAX_COUNT,
+                () -> new TenantUsage(
+                        readString(),
+                        new TenantPolicy(Math.max(1, readInt()), readLong(), readLong()),
+                        readInt(),
+                        readTierBytes(),
+                        readLong(),
+                        readLong(),
+                        readLong()));
     }
 
     private List<SessionStatus> readSessions() {
@@ -220,7 +247,8 @@ final class MessageDecoder {
                         readInt(),
                         readTierBytes(),
                         readTierBytes(),
-                        version >= 4 && readBoolean() ? readActivity() : null));
+                        version >= 4 && readBoolean() ? readActivity() : null,
+                        version >= 4 ? readString() : ""));
     }
 
     private SessionActivity readActivity() {

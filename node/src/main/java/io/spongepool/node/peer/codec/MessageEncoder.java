@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.spongepool.core.api.TenantPolicy;
 import io.spongepool.core.message.DiskService;
 import io.spongepool.core.message.Load;
 import io.spongepool.core.message.NodeInfo;
@@ -11,6 +12,7 @@ import io.spongepool.core.message.NodeSummary;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.Reconciliation;
 import io.spongepool.core.message.Roster;
+import io.spongepool.core.message.TenantUsage;
 import io.spongepool.core.status.SessionActivity;
 import io.spongepool.core.status.SessionStatus;
 import io.spongepool.protocol.SessionId;
@@ -85,6 +87,22 @@ final class MessageEncoder {
             writeList(report.groupIds(), output::writeLong);
             writeList(report.sequences(), output::writeLong);
             return FrameType.CLEAN_COPIES_LOST;
+        } else if (message instanceof PeerMessage.TenantReport report) {
+            writeList(report.usages(), this::writeTenantUsage);
+            return FrameType.TENANT_REPORT;
+        } else if (message instanceof PeerMessage.TenantStates states) {
+            output.writeInt(states.memberCount()).writeInt(states.demandingCount());
+            writeList(states.states(), state -> {
+                writeString(state.name());
+                output.writeLong(state.otherMemoryBytes())
+                        .writeLong(state.otherTotalBytes())
+                        .writeLong(state.shareBytes());
+            });
+            return FrameType.TENANT_STATES;
+        } else if (message instanceof PeerMessage.ReleaseCopies release) {
+            output.writeLong(release.ownerId());
+            writeList(release.sequences(), output::writeLong);
+            return FrameType.RELEASE_COPIES;
         } else if (message instanceof PeerMessage.Evict evict) {
             output.writeLong(evict.ownerId());
             writeList(evict.sequences(), output::writeLong);
@@ -144,6 +162,9 @@ final class MessageEncoder {
                 writeNode(member.node());
                 writeLoad(member.load());
             });
+            if (version >= 4) {
+                writeList(reply.tenants(), this::writeString);
+            }
             return FrameType.SAMPLE_REPLY;
         } else if (message instanceof PeerMessage.HealthReply reply) {
             writeHealth(reply);
@@ -227,7 +248,17 @@ final class MessageEncoder {
         if (version >= 4) {
             output.writeLong(details.reserved().usedBytes())
                     .writeLong(details.reserved().limitBytes());
+            writeList(details.tenants(), this::writeTenantUsage);
         }
+    }
+
+    private void writeTenantUsage(TenantUsage usage) {
+        TenantPolicy policy = usage.policy();
+        writeString(usage.name());
+        output.writeInt(policy.weight()).writeLong(policy.memoryLimitBytes()).writeLong(policy.totalLimitBytes());
+        output.writeInt(usage.sessionCount());
+        writeTierBytes(usage.storedBytes());
+        output.writeLong(usage.memoryBytes()).writeLong(usage.totalBytes()).writeLong(usage.demandBytes());
     }
 
     private void writeSession(SessionStatus session) {
@@ -242,6 +273,7 @@ final class MessageEncoder {
             if (activity != null) {
                 writeActivity(activity);
             }
+            writeString(session.tenant());
         }
     }
 
