@@ -213,6 +213,30 @@ final class AdminCommandsTest {
     }
 
     @Test
+    void reclaimOfReservedMemoryWithoutDestinationFails(@TempDir Path clusterDirectory) throws Exception {
+        try (LocalCluster diskless = LocalCluster.builder(clusterDirectory)
+                        .nodeCount(3)
+                        .memoryBytes(32L << 20)
+                        .setting("disk.directories", "")
+                        .setting("memory.reserved", "32m")
+                        .start();
+                SpillSession ownerSession =
+                        SpillSession.open(diskless.getNode(2).getSocket(), "owner")) {
+            LocalNode lender = diskless.getNode(1);
+            SeededFile.writeFile(ownerSession, 8, 2);
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> diskless.getNode(2).getMetric("STAGING_BYTES") == 0);
+            assertThat(readOutput("status", "--socket", lender.getSocket()))
+                    .containsPattern("reserved memory: .*; limit: 96 MiB");
+
+            runCommand("reclaim", "--wait", "--socket", lender.getSocket())
+                    .assertFailure("The reclaim is blocked", "lend auto");
+
+            assertThat(lender.getMetric("RESERVED_MEMORY_BYTES")).isGreaterThanOrEqualTo(8 << 20);
+        }
+    }
+
+    @Test
     void secondNodeOnTheSameDirectoriesIsRefused() throws Exception {
         LocalNode owner = cluster.getNode(0);
         long processId = owner.getProcessId();
