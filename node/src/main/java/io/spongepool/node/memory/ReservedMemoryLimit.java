@@ -90,13 +90,17 @@ public final class ReservedMemoryLimit {
      * Returns the size to which the store may grow now. Nothing can evict its pages, so it takes only the {@code
      * surplusBytes} that the machine has above the headroom, even if the operator has promised more.
      */
-    long readUsableBytes(long residentBytes, long surplusBytes, long unusedStagingBytes) throws IOException {
+    long readUsableBytes(long residentBytes, long surplusBytes, long unusedStagingBytes) {
         if (sizeBytes == 0) {
             return 0;
         }
-        long growthBytes = Math.min(
-                surplusBytes - unusedStagingBytes,
-                getTmpfsRoomBytes(tmpfs, tmpfs.getUsableSpace(), unusedStagingBytes));
+        long growthBytes = surplusBytes - unusedStagingBytes;
+        try {
+            growthBytes = Math.min(growthBytes, getTmpfsRoomBytes(tmpfs, tmpfs.getUsableSpace(), unusedStagingBytes));
+        } catch (IOException e) {
+            // The tmpfs is unmounted, which must not stop the updates of the pool limit.
+            growthBytes = Math.min(growthBytes, 0);
+        }
         return Math.max(0, Math.min(sizeBytes, residentBytes + growthBytes));
     }
 

@@ -72,7 +72,7 @@ public record NodeStores(
         MappedMetadataLog metadataLog = LogQuarantine.openOrReplaceLog(memoryFiles, config.getStagingBytes());
         MappedMemoryStore staging = MappedMemoryStore.openLocal(memoryFiles, runtime.workers(), core);
         // Parity protects its chunks. It opens whatever the setting, since an earlier process may have left some.
-        MemoryDirectory reservedFiles = new MemoryDirectory(memoryDirectory, List::of);
+        MemoryDirectory reservedFiles = MemoryDirectory.openWithoutDisks(memoryDirectory);
         MappedMemoryStore reservedMemory = MappedMemoryStore.openReserved(reservedFiles, runtime.workers(), core);
         memoryFiles.deleteUnusedMirrors();
         logMirrorLocation(mirror);

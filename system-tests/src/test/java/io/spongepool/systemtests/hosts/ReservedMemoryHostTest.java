@@ -104,6 +104,30 @@ class ReservedMemoryHostTest {
     }
 
     @Test
+    void keepsChunksOffTheDiskBelowAnUnmountedTmpfs() throws Exception {
+        Prerequisites.assumeScriptSucceeds("unshare --mount mount -t tmpfs tmpfs /mnt");
+        Path tmpfs = Files.createDirectory(directory.resolve("tmpfs"));
+        Path memoryDirectory = tmpfs.resolve("memory");
+        Commands.runCommand("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", tmpfs);
+        try (LocalCluster cluster = createBuilder(4)
+                        .setting(LENDER, "memory.directory", memoryDirectory.toString())
+                        .start();
+                SpillSession session = Tasks.openSession(cluster.getNode(0))) {
+            SpillFile first = writePlacedFile(cluster, session);
+
+            Commands.runCommand("umount", "--lazy", tmpfs);
+
+            Tasks.waitForStatus(cluster.getNode(LENDER), "is no longer on a tmpfs", true);
+            verifyFile(writePlacedFile(cluster, session), 1, FILE_BYTES);
+            assertThat(memoryDirectory).isDirectoryNotContaining("glob:**/reserved-*");
+            cluster.getNode(2).kill();
+            verifyFile(first, 1, FILE_BYTES);
+        } finally {
+            Commands.runCommand("sh", "-c", "umount --lazy \"$0\" || true", tmpfs);
+        }
+    }
+
+    @Test
     void refusesSizeAboveCgroupLimit() throws Exception {
         try (MemoryCgroup cgroup = MemoryCgroup.tryCreate().orElseGet(() -> abort("Needs root and cgroup v1"))) {
             cgroup.setLimit(1024 * MIB);

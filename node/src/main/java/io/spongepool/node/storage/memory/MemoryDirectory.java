@@ -58,8 +58,17 @@ public final class MemoryDirectory {
     /** The names of the previous process's files on disk that are still linked. */
     private final Set<Path> inheritedNames = new HashSet<>();
 
+    private boolean tmpfsRequired;
+
     public MemoryDirectory(Path path, Supplier<List<Path>> diskDirectories) throws IOException {
         this(path, diskDirectories, 0, null);
+    }
+
+    /** For files so large that they could fill a disk. They never go to one, even if the tmpfs is unmounted from it. */
+    public static MemoryDirectory openWithoutDisks(Path path) throws IOException {
+        MemoryDirectory directory = new MemoryDirectory(path, List::of);
+        directory.tmpfsRequired = true;
+        return directory;
     }
 
     /** {@code diskDirectories} lists the working ones, and must not block. Staging leaves {@code diskReserveBytes} free there. */
@@ -119,6 +128,7 @@ public final class MemoryDirectory {
 
     /** Replaces {@code file} with an empty one, and maps it. */
     public MappedFile createFile(Path file, int mappedBytes, boolean sparse) throws IOException {
+        checkFileSystem();
         BackingFile backing;
         try {
             deleteFile(file);
@@ -162,6 +172,9 @@ public final class MemoryDirectory {
 
     /** Recreates the removed files and moves files back from the disks. The log, which names the others, comes last. */
     public void restoreFiles() throws IOException {
+        if (!files.isEmpty()) {
+            checkFileSystem();
+        }
         for (MappedFile file : files.stream()
                 .sorted(Comparator.comparing(element -> !element.isSparse()))
                 .toList()) {
@@ -311,6 +324,15 @@ public final class MemoryDirectory {
         Path temporaryFile = prepareTemporaryPath(file);
         ShortLinks.createLink(temporaryFile, target);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private void checkFileSystem() throws IOException {
+        if (tmpfsRequired
+                && !Files.getFileStore(Directories.findExistingAncestor(path))
+                        .type()
+                        .equals("tmpfs")) {
+            throw new IOException(path + " is no longer on a tmpfs");
+        }
     }
 
     private static boolean hasOverflowName(Path file) {
