@@ -69,3 +69,9 @@ narrow stripes to a rack's few lenders when there are many other racks; it was n
 On real nodes that shared three cores of an overloaded machine, `thin-uplinks` took 12.8 s, 14.4 s with `stripe.width = 3`, and 21.6 s before P8. These are single runs, and the
 new code has other speed changes too. Under still more load it took 16.6 and 25.8 s against 22.4 s, so the goal of 11 s awaits a quiet machine.
 On the overloaded machine, `rack-loss` had no error, and no degraded stripe after 21 s.
+
+## A working set that lost its second domain
+
+Basic seed 376 at d67c6a36 put two members in one rack while three domains had room. A sweep had added the other domains, but they offered only disk space, so later
+answers with memory displaced them again. The owner then took its working set as the evidence that only one domain had room. Now the sweep's own count is the evidence,
+and no replacement removes a domain that stripes need. `RackTest.keepsOnlyMemberOfSecondRackWhenOthersOfferMemory` fails without that.

@@ -36,6 +36,7 @@ class RackTest {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<Failure> failures = new ArrayList<>();
     private int workingSetSize = 48;
+    private String rackWithoutMemory = "";
     private SimulatedNode owner;
     private SimulatedClient client;
 
@@ -67,6 +68,15 @@ class RackTest {
     void findsSecondRackOutsideWorkingSet() {
         workingSetSize = 4;
         writeFile("B".repeat(60) + "C");
+
+        assertThat(owner.log.countRackSharingStripes()).isZero();
+    }
+
+    @Test
+    void keepsOnlyMemberOfSecondRackWhenOthersOfferMemory() {
+        workingSetSize = 4;
+        rackWithoutMemory = "C";
+        writeFile("B".repeat(30) + "C" + "B".repeat(30));
 
         assertThat(owner.log.countRackSharingStripes()).isZero();
     }
@@ -184,12 +194,13 @@ class RackTest {
                 List.of("n0"), CHUNK_BYTES, 8, 32, workingSetSize, false, Duration.ofSeconds(1), Long.MAX_VALUE, RATE);
         for (int index = 0; index < racks.length(); index++) {
             long bytes = nodes.isEmpty() ? 0 : 1000L * CHUNK_BYTES;
+            String rack = racks.substring(index, index + 1);
             SimulatedNode node = new SimulatedNode(
                     queue,
                     network,
-                    new NodeInfo("n" + nodes.size(), "m" + nodes.size(), racks.substring(index, index + 1)),
+                    new NodeInfo("n" + nodes.size(), "m" + nodes.size(), rack),
                     settings,
-                    new SimulatedNode.Hardware(bytes, 2 * bytes, RATE));
+                    new SimulatedNode.Hardware(rack.equals(rackWithoutMemory) ? 0 : bytes, 2 * bytes, RATE));
             nodes.add(node);
             node.start();
         }

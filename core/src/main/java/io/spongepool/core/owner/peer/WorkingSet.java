@@ -199,8 +199,12 @@ public final class WorkingSet {
                 duplicateIndex = index;
             }
         }
-        if (getOffer(candidate).compareTo(getOffer(members.get(worstIndex))) > 0
-                && !isNeededForDisk(members.get(worstIndex), candidate)) {
+        boolean better = getOffer(candidate).compareTo(getOffer(members.get(worstIndex))) > 0;
+        if (better && isNeededAsDomain(members.get(worstIndex), candidate)) {
+            better = duplicateIndex >= 0 && getOffer(candidate).compareTo(getOffer(members.get(duplicateIndex))) > 0;
+            worstIndex = Math.max(0, duplicateIndex);
+        }
+        if (better && !isNeededForDisk(members.get(worstIndex), candidate)) {
             replaceMember(worstIndex, candidate);
         } else if (duplicateIndex >= 0
                 && domains.size() <= context.settings.getStripeWidth() + 1
@@ -270,6 +274,7 @@ public final class WorkingSet {
         members.stream()
                 .filter(member -> member.isCongested() && (lenderSpare || !hasAmpleMemory(member)))
                 .max(Comparator.comparingInt(member -> member.getLoad().congestionPercent()))
+                .filter(member -> !isNeededAsDomain(member, candidate))
                 .ifPresent(member -> replaceMember(members.indexOf(member), candidate));
         return candidate.isInWorkingSet();
     }
@@ -280,6 +285,22 @@ public final class WorkingSet {
                 && !hasAmpleMemory(member)
                 && getOffer(member).compareTo(Offer.DISK) >= 0
                 && countLenders() >= getMinLenderCount();
+    }
+
+    /** Returns whether stripes would lose a failure domain if {@code candidate} replaced {@code member}. */
+    private boolean isNeededAsDomain(RemoteHolder member, RemoteHolder candidate) {
+        FailureDomainSet others = new FailureDomainSet(context, true);
+        for (RemoteHolder other : members) {
+            if (!other.equals(member) && getOffer(other) != Offer.NOTHING) {
+                others.tryAddNode(other.getNode());
+            }
+            if (others.size() > context.settings.getStripeWidth() + 1) {
+                return false;
+            }
+        }
+        return getOffer(member) != Offer.NOTHING
+                && !others.overlaps(member.getNode())
+                && others.overlaps(candidate.getNode());
     }
 
     private long countLenders() {
@@ -297,7 +318,7 @@ public final class WorkingSet {
 
     /** Chunks go to this rack first, so each of its members that the set loses adds load to the others. */
     private boolean canReplace(RemoteHolder member, RemoteHolder candidate) {
-        if (isNeededForDisk(member, candidate)) {
+        if (isNeededForDisk(member, candidate) || isNeededAsDomain(member, candidate)) {
             return false;
         }
         int order = getOffer(candidate).compareTo(getOffer(member));

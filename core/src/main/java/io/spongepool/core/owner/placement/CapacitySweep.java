@@ -158,7 +158,7 @@ public final class CapacitySweep {
         }
         if (converged) {
             resultEndNanos = context.getNanos() + getIntervalNanos() + RESULT_MARGIN_NANOS;
-            selector.recordSweep(slotBytes, resultEndNanos);
+            selector.recordSweep(domainsWithSpace.size(), resultEndNanos);
         }
         if (machinesWithSpace.size() < 2 && blockedSlotBytes > 0) {
             finishSweepWithView(machines -> reportFull(slotBytes, machines));

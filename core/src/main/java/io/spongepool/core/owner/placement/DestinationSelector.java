@@ -97,9 +97,9 @@ public final class DestinationSelector {
                         hasSpace(holder, slotBytes) && holder.getLoad().diskFreeBytes() < slotBytes);
     }
 
-    /** Call it when a sweep has added the holders with room to the working set. Its result holds until {@code endNanos}. */
-    void recordSweep(int slotBytes, long endNanos) {
-        singleDomainEndNanos = countDomainsWithRoom(slotBytes, true) < 2 ? endNanos : Durations.NEVER;
+    /** Call it when a sweep has found room in {@code domainCount} failure domains. Its result holds until {@code endNanos}. */
+    void recordSweep(int domainCount, long endNanos) {
+        singleDomainEndNanos = domainCount < 2 ? endNanos : Durations.NEVER;
     }
 
     /** Returns the data chunks of the widest stripe in which every member has a destination, or 0. */
