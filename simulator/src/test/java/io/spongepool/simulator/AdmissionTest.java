@@ -111,7 +111,7 @@ class AdmissionTest {
     @CsvSource({"0, true", "10, false", "1000, true"})
     void ranksOwnersLaterOnceAnnouncedWritesFitInMemory(long announcedSeconds, boolean expectsRanking) {
         startHolder(99, 99);
-        network.send(owner, "holder", new PeerMessage.AnnounceWrites(1, announcedSeconds * SECOND));
+        network.send(owner, "holder", new PeerMessage.AnnounceWrites(1, announcedSeconds * SECOND, PRIORITY));
         for (int index = 0; index < 12; index++) {
             sendPut(index, PutTarget.MEMORY, false);
         }

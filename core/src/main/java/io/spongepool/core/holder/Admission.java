@@ -25,9 +25,6 @@ final class Admission {
     private static final long LINK_QUEUE_NANOS = 30 * Durations.MILLISECOND;
     private static final long MAX_DISK_QUEUE_NANOS = Durations.SECOND;
 
-    /** 85% of the limit on unwritten bytes. Two writers are admitted at that limit. See journal/design/end-of-peak.md. */
-    private static final int RANKING_CONGESTION_PERCENT = 70;
-
     private final NodeContext context;
     private final Capacity capacity;
     private final RepairReserve repairReserve;
@@ -98,23 +95,17 @@ final class Admission {
                 getWindowBytes(),
                 context.environment.disk().getWriteBytesPerSecond(),
                 context.environment.cleanCopies().getMaxSlotBytes() > 0 ? getLendableMemoryBytes() : 0,
-                needsDisks
-                        ? Priority.HOLDER
-                        : ranking.getMinPriority(getRankingPercent(congestionPercent, memoryFreeBytes)),
+                needsDisks ? Priority.HOLDER : getMinPriority(congestionPercent, memoryFreeBytes),
                 forecast.getWriteNanos(),
                 context.ids);
     }
 
-    /**
-     * Bytes that are unwritten at the end of a peak delay no task, so writers are then ranked only near the limit. Before
-     * that, the additional writers would keep more bytes alive.
-     */
-    private int getRankingPercent(int congestionPercent, long memoryFreeBytes) {
+    private long getMinPriority(int congestionPercent, long memoryFreeBytes) {
         long forecastBytes = Durations.getBytesIn(
                 forecast.getWriteNanos(), context.environment.disk().getWriteBytesPerSecond());
         return Load.isEndOfPeak(forecastBytes, memoryFreeBytes)
-                ? (congestionPercent - RANKING_CONGESTION_PERCENT) * 3 / 2
-                : congestionPercent;
+                ? ranking.getFinalMinPriority(congestionPercent)
+                : ranking.getMinPriority(congestionPercent);
     }
 
     /** Returns whether owners are writing, and the lent memory is nearly full. */
@@ -156,6 +147,7 @@ final class Admission {
 
     void onAnnouncement(PeerMessage.AnnounceWrites announcement) {
         forecast.addAnnouncement(announcement, context.getRunningNanos());
+        ranking.recordPriority(announcement.ownerId(), announcement.priority(), context.getRunningNanos());
     }
 
     void onTick() {

@@ -212,9 +212,11 @@ public sealed interface PeerMessage {
 
     /**
      * Says how long the owner's remaining writes would keep the disks of all its holders busy. It has no answer; the owner
-     * repeats it while it writes.
+     * repeats it while it writes or waits for its turn.
+     *
+     * @param priority the highest {@link Priority} of those sessions
      */
-    record AnnounceWrites(long ownerId, long writeNanos) implements PeerMessage {
+    record AnnounceWrites(long ownerId, long writeNanos, long priority) implements PeerMessage {
         public static final long INTERVAL_NANOS = 500_000_000;
     }
 

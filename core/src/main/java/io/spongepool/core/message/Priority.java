@@ -22,6 +22,9 @@ public final class Priority {
     /** An announced size does not grow, so it can be more precise. */
     private static final int EXPECTED_PRECISION_BITS = 6;
 
+    /** The remaining time shrinks while a session writes, so sessions that are this close take turns. */
+    private static final int REMAINING_PRECISION_BITS = 4;
+
     /** Above every size that is ranked. */
     private static final long MAX_SIZE_BYTES = 1L << 60;
 
@@ -39,14 +42,20 @@ public final class Priority {
                 : roundSize(writtenBytes, WRITTEN_PRECISION_BITS, tieBreaker);
     }
 
-    /** Returns the priority of a session whose merge would end last. These go before the others, largest first. */
-    public static long ofCriticalSession(long expectedBytes, long tieBreaker) {
-        return MIN_CRITICAL + roundSize(expectedBytes, EXPECTED_PRECISION_BITS, tieBreaker);
+    /**
+     * Returns the priority of a session that would end last unless it writes now. These go before the others, in descending
+     * order of {@code remainingNanos}: the least time for the session's remaining writes and its merge.
+     */
+    public static long ofCriticalSession(long remainingNanos, long tieBreaker) {
+        return MIN_CRITICAL + roundSize(remainingNanos, REMAINING_PRECISION_BITS, tieBreaker);
     }
 
-    /** Raises the priority of a session with an announced size, within its class, so that new sessions cannot starve it. */
-    public static long addAge(long priority, long agedBytes) {
-        return priority + Math.min(agedBytes, MAX_SIZE_BYTES / 2);
+    /**
+     * Raises the priority of a session with an announced size, within its class, so that new sessions cannot starve it.
+     * {@code increment} is in nanoseconds for a critical session, and otherwise in bytes.
+     */
+    public static long addAge(long priority, long increment) {
+        return priority + Math.min(increment, MAX_SIZE_BYTES / 2);
     }
 
     /** Loads are stale, so with exact sizes two growing sessions would overtake each other in turn, and both be admitted. */

@@ -11,9 +11,9 @@ class WriteForecastTest {
 
     @Test
     void sumsLatestAnnouncementOfEachOwnerUntilItExpires() {
-        forecast.addAnnouncement(new AnnounceWrites(1, 50), 0);
-        forecast.addAnnouncement(new AnnounceWrites(2, 7), 0);
-        forecast.addAnnouncement(new AnnounceWrites(1, 30), SECOND);
+        forecast.addAnnouncement(new AnnounceWrites(1, 50, 0), 0);
+        forecast.addAnnouncement(new AnnounceWrites(2, 7, 0), 0);
+        forecast.addAnnouncement(new AnnounceWrites(1, 30, 0), SECOND);
         forecast.expireAnnouncements(SECOND);
         assertThat(forecast.getWriteNanos()).isEqualTo(37);
 
@@ -23,11 +23,11 @@ class WriteForecastTest {
 
     @Test
     void boundsInvalidAnnouncements() {
-        forecast.addAnnouncement(new AnnounceWrites(1, Long.MIN_VALUE), 0);
+        forecast.addAnnouncement(new AnnounceWrites(1, Long.MIN_VALUE, 0), 0);
         assertThat(forecast.getWriteNanos()).isZero();
 
-        forecast.addAnnouncement(new AnnounceWrites(2, Long.MAX_VALUE), 0);
-        forecast.addAnnouncement(new AnnounceWrites(3, Long.MAX_VALUE), 0);
+        forecast.addAnnouncement(new AnnounceWrites(2, Long.MAX_VALUE, 0), 0);
+        forecast.addAnnouncement(new AnnounceWrites(3, Long.MAX_VALUE, 0), 0);
         assertThat(forecast.getWriteNanos()).isPositive();
     }
 }

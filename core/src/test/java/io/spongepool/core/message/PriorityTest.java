@@ -2,6 +2,7 @@ package io.spongepool.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.core.common.Durations;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,8 +20,8 @@ class PriorityTest {
                         Priority.ofSession(0, Long.MAX_VALUE, 0),
                         Priority.ofSession(70 * GIB, 80 * GIB, 0),
                         Priority.ofSession(GIB, 30 * GIB, -1),
-                        Priority.ofCriticalSession(30 * GIB, -1),
-                        Priority.ofCriticalSession(31 * GIB, 0),
+                        Priority.ofCriticalSession(60 * Durations.SECOND, -1),
+                        Priority.ofCriticalSession(64 * Durations.SECOND, 0),
                         Priority.ofCriticalSession(Long.MAX_VALUE, -1),
                         Priority.URGENT,
                         Priority.HOLDER))

@@ -110,7 +110,7 @@ public final class TestMessages {
                         new Reconciliation(2, 3, 4, 5),
                         new HeldChunks(List.of(new HeldChunks.LeaseOwner(6, "owner")), 7)),
                 new PeerMessage.RetainCleanCopies(1, 2, List.of(3L, 4L)),
-                new PeerMessage.AnnounceWrites(1, 2),
+                new PeerMessage.AnnounceWrites(1, 2, 3),
                 new PeerMessage.AnnounceReads(1, 2, 3, List.of(4L, 5L)),
                 new PeerMessage.CleanCopiesLost(1, List.of(2L), List.of(3L, 4L)),
                 new PeerMessage.SessionsRequest(1),

@@ -121,7 +121,7 @@ final class MessageDecoder {
                         frame.body().isReadable() ? readSequences() : List.of());
             case RETAIN_CLEAN_COPIES ->
                 new PeerMessage.RetainCleanCopies(readLong(), readLeaseMillis(), readSequences());
-            case ANNOUNCE_WRITES -> new PeerMessage.AnnounceWrites(readLong(), readLong());
+            case ANNOUNCE_WRITES -> new PeerMessage.AnnounceWrites(readLong(), readLong(), readLong());
             case ANNOUNCE_READS -> new PeerMessage.AnnounceReads(readLong(), readLong(), readLong(), readSequences());
             case CLEAN_COPIES_LOST -> new PeerMessage.CleanCopiesLost(readLong(), readSequences(), readSequences());
             case TENANT_REPORT -> new PeerMessage.TenantReport(readTenantUsages());

@@ -80,7 +80,9 @@ final class MessageEncoder {
             writeList(announcement.sequences(), output::writeLong);
             return FrameType.ANNOUNCE_READS;
         } else if (message instanceof PeerMessage.AnnounceWrites announcement) {
-            output.writeLong(announcement.ownerId()).writeLong(announcement.writeNanos());
+            output.writeLong(announcement.ownerId())
+                    .writeLong(announcement.writeNanos())
+                    .writeLong(announcement.priority());
             return FrameType.ANNOUNCE_WRITES;
         } else if (message instanceof PeerMessage.CleanCopiesLost report) {
             output.writeLong(report.ownerId());
