@@ -11,6 +11,9 @@ public final class StripeWindow {
     /** A stripe waits for its slowest member, and busy machines pause for tens of milliseconds. The rate grows below this. */
     private static final long TARGET_LATENCY_NANOS = 150 * Durations.MILLISECOND;
 
+    /** More would only queue for the link, and take the staging in which many open files grow to full stripes. */
+    private static final long MAX_LINK_NANOS = 50 * Durations.MILLISECOND;
+
     /** A batch of stripes has at most the bytes that leave in this time. */
     static final long BATCH_NANOS = 30 * Durations.MILLISECOND;
     /** One batch is encoded, one is sent, and one waits for its slowest holder. Staging holds a fourth. */
@@ -75,11 +78,12 @@ public final class StripeWindow {
         CoreSettings settings = context.settings;
         long minBytes = 3L * settings.getStripeWidth() * settings.getChunkBytes();
         long batchBytes = getBatchBytes();
+        long targetBytes = Math.min(
+                Durations.getBytesIn(TARGET_LATENCY_NANOS, bytesPerSecond),
+                Durations.getBytesIn(MAX_LINK_NANOS, settings.getLinkBytesPerSecond()));
         long limitBytes = Math.max(
                 BATCHES_IN_FLIGHT * batchBytes,
-                Math.min(
-                        settings.getStagingBytes() / 2,
-                        Math.max(minBytes, Durations.getBytesIn(TARGET_LATENCY_NANOS, bytesPerSecond))));
+                Math.min(settings.getStagingBytes() / 2, Math.max(minBytes, targetBytes)));
         return inFlightBytes.get() + (hasOpenBatch() ? 1 : Math.max(1, batchBytes)) <= limitBytes;
     }
 
