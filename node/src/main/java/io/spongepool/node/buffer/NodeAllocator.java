@@ -60,6 +60,11 @@ public final class NodeAllocator extends AbstractByteBufAllocator implements Aut
         return requireNonNull(((MappedBuffer) findRoot(buffer)).allocation).freeLazily();
     }
 
+    /** Records that the kernel has taken needed pages after {@link #freeLazily}. */
+    public void recordLazyLoss() {
+        regions.lazyReuseLimit.recordLoss(System.nanoTime());
+    }
+
     private static ByteBuf findRoot(ByteBuf buffer) {
         return buffer.unwrap() == null ? buffer : findRoot(buffer.unwrap());
     }

@@ -21,18 +21,14 @@ final class RegionPool {
     private static final long MAX_IDLE_BYTES = 256L << 20;
     private static final int PAGE_BYTES = 4096;
 
-    /**
-     * A page keeps its position in the kernel's LRU list from its first {@code MADV_FREE}, however often it is written again.
-     * A region gets new pages after this time, so that the kernel does not take its next contents first.
-     */
-    private static final long MAX_LAZY_REUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
-
     /** A region returns to the stripe of the thread that mapped it, whose CPU cache is likely to hold it. */
     private static final int STRIPE_COUNT = 32;
 
     private static final AtomicInteger THREAD_COUNT = new AtomicInteger();
     private static final ThreadLocal<Integer> STRIPE_INDEX =
             ThreadLocal.withInitial(() -> Math.floorMod(THREAD_COUNT.getAndIncrement(), STRIPE_COUNT));
+
+    final LazyReuseLimit lazyReuseLimit = new LazyReuseLimit(System.nanoTime());
 
     private final Map<Integer, SizeClass> sizeClasses = new ConcurrentHashMap<>();
     private final LongAdder usedBytes = new LongAdder();
@@ -88,7 +84,7 @@ final class RegionPool {
     record Allocation(Region region, ByteBuffer buffer) implements CleanableDirectBuffer {
         @Override
         public void clean() {
-            if (region.lazilyFreed && System.nanoTime() - region.lazilyFreedNanos > MAX_LAZY_REUSE_NANOS) {
+            if (region.lazilyFreed && region.sizeClass.hasExpiredPages(region)) {
                 region.lazilyFreed = false;
                 region.mapping.adviseRange(0, region.sizeClass.regionBytes, MemoryMapping.Advice.DONTNEED);
             }
@@ -146,6 +142,10 @@ final class RegionPool {
             surplusCount = Math.min(surplusCount, idleRegions.size() - 1);
             idleBytes.add(-regionBytes);
             return idleRegions.pop();
+        }
+
+        boolean hasExpiredPages(Region region) {
+            return lazyReuseLimit.isExpired(region.lazilyFreedNanos, System.nanoTime());
         }
 
         void releaseRegion(Region region) {

@@ -43,7 +43,8 @@ public final class LazyFreePrefetchStore implements PrefetchStore {
         workers.execute(() -> {
             ByteBuf buffer = takeMapping(data);
             if (NodeAllocator.freeLazily(buffer)) {
-                Payload result = new DiscardableRange(buffer, buffer.nioBuffer().slice(), 0, data.length());
+                Payload result = new DiscardableRange(
+                        allocator, buffer, buffer.nioBuffer().slice(), 0, data.length());
                 core.execute(() -> callback.onSuccess(result));
             } else {
                 buffer.release();
@@ -67,13 +68,13 @@ public final class LazyFreePrefetchStore implements PrefetchStore {
     }
 
     /** A range of {@code pages}, which is a view of {@code buffer}. It owns one reference count. */
-    private record DiscardableRange(ByteBuf buffer, ByteBuffer pages, int offset, int length)
+    private record DiscardableRange(NodeAllocator allocator, ByteBuf buffer, ByteBuffer pages, int offset, int length)
             implements CopyablePayload {
 
         @Override
         public Payload slice(int sliceOffset, int sliceLength) {
             Objects.checkFromIndexSize(sliceOffset, sliceLength, length);
-            return new DiscardableRange(buffer.retain(), pages, offset + sliceOffset, sliceLength);
+            return new DiscardableRange(allocator, buffer.retain(), pages, offset + sliceOffset, sliceLength);
         }
 
         @Override
@@ -83,7 +84,11 @@ public final class LazyFreePrefetchStore implements PrefetchStore {
 
         @Override
         public boolean isIntact() {
-            return LazyFreePages.isIntact(pages, offset, length);
+            if (LazyFreePages.isIntact(pages, offset, length)) {
+                return true;
+            }
+            allocator.recordLazyLoss();
+            return false;
         }
 
         @Override
