@@ -207,6 +207,9 @@ public final class Holder {
 
     /** A spill is usually read once, so scarce memory serves new chunks better than one that has been read. */
     private void releaseIfRead(HeldCopy copy, PeerMessage.Get get) {
+        if (get.retained()) {
+            return;
+        }
         // The last range may be read before the others, which would then wait for the disk.
         copy.servedBytes += get.length();
         if (copy.servedBytes >= copy.length) {

@@ -109,11 +109,16 @@ public sealed interface PeerMessage {
 
     /**
      * {@code encrypted} says that the copy is ciphertext, which the holder cannot tell. {@code scrambled} asks the transport to
-     * send other bytes for it than in any earlier transfer. The reply repeats both.
+     * send other bytes for it than in any earlier transfer. The reply repeats both. {@code retained} says that the bytes are for
+     * a repair, a move or a check, so that a task has yet to read them.
      */
     record Get(
-            long requestId, long ownerId, long sequence, int offset, int length, boolean encrypted, boolean scrambled)
+            long requestId, long ownerId, long sequence, int offset, int length, boolean encrypted, boolean scrambled, boolean retained)
             implements PeerMessage {
+        public Get(long requestId, long ownerId, long sequence, int offset, int length, boolean encrypted, boolean scrambled) {
+            this(requestId, ownerId, sequence, offset, length, encrypted, scrambled, false);
+        }
+
         public Get(long requestId, long ownerId, long sequence, int offset, int length, boolean encrypted) {
             this(requestId, ownerId, sequence, offset, length, encrypted, false);
         }

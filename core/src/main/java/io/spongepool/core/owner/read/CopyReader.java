@@ -43,7 +43,7 @@ public final class CopyReader {
     /** A read that must avoid a corrupt clean copy does not share the transfer from it. */
     private record ReadKey(StoredRange range, boolean hasCleanCopy) {}
 
-    private record Waiter(BooleanSupplier isNeeded, Callback<Payload> callback) {}
+    private record Waiter(boolean forTask, BooleanSupplier isNeeded, Callback<Payload> callback) {}
 
     private final NodeContext context;
     private final HolderTable holders;
@@ -78,11 +78,11 @@ public final class CopyReader {
         this.linkQueue = new FairQueue("link queue", link::getLimitBytes);
     }
 
-    /** Fails without a transfer if {@code isNeeded} has become false by the time the source's window has room. */
-    void readRange(StoredRange range, BooleanSupplier isNeeded, Callback<Payload> callback) {
+    /** Fails without a transfer if {@code isNeeded} has become false by the time the source's window has room. Only after a read {@code forTask} may a holder take the copy out of scarce memory. */
+    void readRange(StoredRange range, boolean forTask, BooleanSupplier isNeeded, Callback<Payload> callback) {
         ReadKey key = new ReadKey(range, cleanCopies.hasCopy(range.chunk()));
         List<Waiter> waiters = pendingReads.computeIfAbsent(key, unused -> new ArrayList<>(1));
-        waiters.add(new Waiter(isNeeded, callback));
+        waiters.add(new Waiter(forTask, isNeeded, callback));
         if (waiters.size() > 1) {
             return;
         }
@@ -141,6 +141,11 @@ public final class CopyReader {
         }
         completion.onFailure(CANCELED);
         return true;
+    }
+
+    private boolean isAwaitedByTask(StoredRange range) {
+        List<Waiter> waiters = pendingReads.get(new ReadKey(range, cleanCopies.hasCopy(range.chunk())));
+        return waiters != null && waiters.stream().anyMatch(Waiter::forTask);
     }
 
     private long getHolderWindowBytes() {
@@ -356,7 +361,8 @@ public final class CopyReader {
                             range.offset(),
                             range.length(),
                             range.chunk().isEncrypted(),
-                            holder.getPathIntegrity().isScrambling()),
+                            holder.getPathIntegrity().isScrambling(),
+!isAwaitedByTask(range)),
                     holder.isUnreachable() ? RequestTable.CONTROL_TIMEOUT_NANOS : RequestTable.DATA_TIMEOUT_NANOS,
                     reply -> {
                         transfers.recordGet(range.chunk(), holder, location.inMemory(), startNanos, reply);

@@ -255,7 +255,7 @@ public final class Rebuilder {
         if (forTask && range.isWholeChunk() && !input.chunk().isParity()) {
             readSharedInput(input, isNeeded, callback);
         } else {
-            copyReader.readRange(input, isNeeded, callback);
+            copyReader.readRange(input, forTask, isNeeded, callback);
         }
     }
 
@@ -268,6 +268,7 @@ public final class Rebuilder {
         }
         copyReader.readRange(
                 StoredRange.ofWholeChunk(input.chunk()),
+true,
                 isNeeded,
                 Callback.of(
                         data -> {
@@ -414,6 +415,6 @@ public final class Rebuilder {
 
     private void readWholeCopy(Chunk member, Callback<Payload> callback) {
         copyReader.discardCleanCopy(member);
-        copyReader.readRange(StoredRange.ofWholeChunk(member), () -> !member.isDeleted(), callback);
+        copyReader.readRange(StoredRange.ofWholeChunk(member), false, () -> !member.isDeleted(), callback);
     }
 }

@@ -100,6 +100,7 @@ final class MessageDecoder {
                         checkRange("Get offset", readInt(), CoreSettings.MAX_CHUNK_BYTES),
                         checkRange("Get length", readInt(), CoreSettings.MAX_CHUNK_BYTES),
                         readBoolean(),
+                        version >= 4 && readBoolean(),
                         version >= 4 && readBoolean());
             case GET_REPLY ->
                 new PeerMessage.GetReply(

@@ -54,7 +54,7 @@ final class MessageEncoder {
             output.writeLong(get.requestId()).writeLong(get.ownerId()).writeLong(get.sequence());
             output.writeInt(get.offset()).writeInt(get.length()).writeBoolean(get.encrypted());
             if (version >= 4) {
-                output.writeBoolean(get.scrambled());
+                output.writeBoolean(get.scrambled()).writeBoolean(get.retained());
             }
             return FrameType.GET;
         } else if (message instanceof PeerMessage.Delete delete) {
