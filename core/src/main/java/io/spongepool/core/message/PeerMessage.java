@@ -113,14 +113,17 @@ public sealed interface PeerMessage {
      * a repair, a move or a check, so that a task has yet to read them.
      */
     record Get(
-            long requestId, long ownerId, long sequence, int offset, int length, boolean encrypted, boolean scrambled, boolean retained)
+            long requestId,
+            long ownerId,
+            long sequence,
+            int offset,
+            int length,
+            boolean encrypted,
+            boolean scrambled,
+            boolean retained)
             implements PeerMessage {
-        public Get(long requestId, long ownerId, long sequence, int offset, int length, boolean encrypted, boolean scrambled) {
-            this(requestId, ownerId, sequence, offset, length, encrypted, scrambled, false);
-        }
-
         public Get(long requestId, long ownerId, long sequence, int offset, int length, boolean encrypted) {
-            this(requestId, ownerId, sequence, offset, length, encrypted, false);
+            this(requestId, ownerId, sequence, offset, length, encrypted, false, false);
         }
 
         public Get(long requestId, long ownerId, long sequence, int offset, int length) {

@@ -37,6 +37,7 @@ import io.spongepool.core.owner.read.RangeFetcher;
 import io.spongepool.core.owner.read.ReadAnnouncer;
 import io.spongepool.core.owner.read.ReadCache;
 import io.spongepool.core.owner.read.Rebuilder;
+import io.spongepool.core.owner.read.RepairAnnouncer;
 import io.spongepool.core.owner.read.StoredRange;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
@@ -166,7 +167,15 @@ public final class Owner {
         RangeDecoder decoder = new RangeDecoder(context, identity, fetcher, transfers, this::onRangeRead);
         Restager restager = new Restager(context, ledger, decoder, flusher::onStaged);
         relocator = new Relocator(context, holders, ledger, selector, sweep, fetcher, mover, restager, progress);
-        repairer = new Repairer(context, repairReserve, holders, ledger, rebuilder, relocator, verifier);
+        repairer = new Repairer(
+                context,
+                repairReserve,
+                holders,
+                ledger,
+                rebuilder,
+                relocator,
+                verifier,
+                new RepairAnnouncer(context, identity, cleanCopies, rebuilder));
         reader = new FileReader(context, cache, decoder, new ReadAnnouncer(context, identity, cleanCopies, rebuilder));
         recovery = new OwnerRecovery(context, identity, sessions, ledger);
         discarder = new Discarder(context, ledger, cleanCopies, mover, flusher);

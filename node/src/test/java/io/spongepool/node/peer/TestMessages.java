@@ -84,7 +84,7 @@ public final class TestMessages {
         return List.of(
                 createPut(allocator, createRandomBytes(3000, 1)),
                 new PeerMessage.PutReply(1, LOAD, PeerMessage.PutResult.BUSY, new DiskService(2, false)),
-                new PeerMessage.Get(1, 2, 3, 4, 5, false, true),
+                new PeerMessage.Get(1, 2, 3, 4, 5, false, true, true),
                 new PeerMessage.GetReply(
                         1, LOAD, createPayload(allocator, createRandomBytes(10, 2)), false, new DiskService(3, true)),
                 new PeerMessage.GetFailure(1, LOAD, PeerMessage.GetError.RETRY),

@@ -362,7 +362,7 @@ public final class CopyReader {
                             range.length(),
                             range.chunk().isEncrypted(),
                             holder.getPathIntegrity().isScrambling(),
-!isAwaitedByTask(range)),
+                            !isAwaitedByTask(range)),
                     holder.isUnreachable() ? RequestTable.CONTROL_TIMEOUT_NANOS : RequestTable.DATA_TIMEOUT_NANOS,
                     reply -> {
                         transfers.recordGet(range.chunk(), holder, location.inMemory(), startNanos, reply);

@@ -166,7 +166,10 @@ public final class RangeFetcher {
             copyStarted = true;
             Location location = chunk.getLocation();
             copyReader.readRange(
-                    range, mode != Mode.MOVE, this::isNeeded, Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
+                    range,
+                    mode != Mode.MOVE,
+                    this::isNeeded,
+                    Callback.of(data -> verifyCopy(data, location), this::onCopyFailure));
             if (location instanceof Location.Remote remote && !rebuildStarted) {
                 // A long wait alone is no reason to rebuild: it is normal behind the queue of a busy disk.
                 holders.watchGet(

@@ -268,7 +268,7 @@ public final class Rebuilder {
         }
         copyReader.readRange(
                 StoredRange.ofWholeChunk(input.chunk()),
-true,
+                true,
                 isNeeded,
                 Callback.of(
                         data -> {

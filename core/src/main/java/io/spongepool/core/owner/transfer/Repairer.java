@@ -11,12 +11,15 @@ import io.spongepool.core.owner.peer.HolderTable;
 import io.spongepool.core.owner.peer.RemoteHolder;
 import io.spongepool.core.owner.read.ChunkVerifier;
 import io.spongepool.core.owner.read.Rebuilder;
+import io.spongepool.core.owner.read.RepairAnnouncer;
 import io.spongepool.core.owner.read.StoredRange;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.Move;
 import io.spongepool.core.pool.RepairReserve;
 import io.spongepool.core.status.Metric;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 
 /** Restores the redundancy of stripes with a damaged member, or with one whose holder stays unreachable. */
@@ -32,6 +35,9 @@ public final class Repairer {
     /** Replaces a longer repair delay while new chunks wait for the space that is reserved for the repair. */
     private static final long MAX_BLOCKING_DELAY_NANOS = 10 * Durations.SECOND;
 
+    /** The repairs whose inputs the disks load in advance. */
+    private static final int LOOKAHEAD_CHUNK_COUNT = 256;
+
     private final NodeContext context;
     private final RepairReserve reserve;
     private final HolderTable holders;
@@ -40,7 +46,12 @@ public final class Repairer {
     private final Relocator relocator;
     private final ChunkVerifier verifier;
     private final RackSeparator rackSeparator;
+    private final RepairAnnouncer announcer;
+    private final Queue<Chunk> candidates = new ArrayDeque<>();
+
+    /** The former candidates whose inputs are announced. */
     private final Queue<Chunk> queue = new ArrayDeque<>();
+
     private final ByteCounter repairBytes = new ByteCounter("repair buffers");
     private final ByteCounter readRepairBytes = new ByteCounter("read repair buffers");
     private long lastScanNanos = Durations.NEVER;
@@ -59,7 +70,9 @@ public final class Repairer {
             CopyLedger ledger,
             Rebuilder rebuilder,
             Relocator relocator,
-            ChunkVerifier verifier) {
+            ChunkVerifier verifier,
+            RepairAnnouncer announcer) {
+        this.announcer = announcer;
         this.context = context;
         this.reserve = reserve;
         this.holders = holders;
@@ -80,30 +93,50 @@ public final class Repairer {
         long linkBytes = Durations.getBytesIn(NodeContext.TICK_NANOS, context.settings.getLinkBytesPerSecond());
         creditBytes = Math.min(0, creditBytes)
                 + Math.max(1 + linkBytes / GUARANTEED_SHARE_DIVISOR, linkBytes - 2 * taskBytesPerTick);
-        if (queue.isEmpty() && context.getNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS) {
+        if (isIdle() && context.getNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS) {
             lastScanNanos = context.getNanos();
-            queue.addAll(ledger.getDamagedChunks());
-            queue.addAll(ledger.getColocatedChunks());
+            candidates.addAll(ledger.getDamagedChunks());
+            candidates.addAll(ledger.getColocatedChunks());
             for (RemoteHolder holder : holders.getHolders()) {
                 if (isOverdue(holder)) {
-                    queue.addAll(holder.getLease().getCopies().values());
+                    candidates.addAll(holder.getLease().getCopies().values());
                 }
             }
         }
     }
 
     public void startRepairs() {
-        while (!queue.isEmpty() && remainingCandidateCount > 0 && creditBytes > 0 && hasBuffersForRepair()) {
-            remainingCandidateCount--;
+        while (creditBytes > 0 && hasBuffersForRepair() && refillQueue()) {
             Chunk chunk = queue.remove();
-            if (isRepairable(chunk) && relocator.relocateChunk(chunk, Move.Purpose.REPAIR, repairBytes)) {
+            if (needsRepair(chunk) && relocator.relocateChunk(chunk, Move.Purpose.REPAIR, repairBytes)) {
                 creditBytes -= (long) chunk.getStoredLength()
                         * Rebuilder.listSiblings(chunk).size();
             }
         }
-        if (queue.isEmpty()) {
+        if (isIdle()) {
             rackSeparator.startMoves();
         }
+    }
+
+    private boolean isIdle() {
+        return candidates.isEmpty() && queue.isEmpty();
+    }
+
+    /** Adds repairable candidates once the queue is half empty, and returns whether it has any chunk. */
+    private boolean refillQueue() {
+        if (queue.size() <= LOOKAHEAD_CHUNK_COUNT / 2) {
+            List<Chunk> chunks = new ArrayList<>();
+            while (!candidates.isEmpty() && remainingCandidateCount > 0 && chunks.size() < LOOKAHEAD_CHUNK_COUNT / 2) {
+                remainingCandidateCount--;
+                Chunk chunk = candidates.remove();
+                if (isRepairable(chunk)) {
+                    chunks.add(chunk);
+                }
+            }
+            announcer.announceInputs(chunks);
+            queue.addAll(chunks);
+        }
+        return !queue.isEmpty();
     }
 
     /**
