@@ -16,7 +16,7 @@ public final class ReportTable {
 
     /** The measurements that only faults and other jobs produce. */
     private static final Pattern PRINTED_MEASUREMENTS =
-            Pattern.compile("disk_job_[^.]*|(evicted|own_task|reclaim|repair|writer_job)_.*");
+            Pattern.compile("disk_(job|late)_[^.]*|(evicted|own_task|reclaim|repair|writer_job)_.*");
 
     private final StringBuilder text = new StringBuilder();
 
