@@ -105,7 +105,7 @@ final class ScaleFault {
         pollDegradedStripes();
     }
 
-    private static void throttleLink(SimulatedNode node, int factor) {
+    static void throttleLink(SimulatedNode node, int factor) {
         node.linkThrottled = true;
         node.egress.bytesPerSecond /= factor;
         node.ingress.bytesPerSecond /= factor;

@@ -109,7 +109,7 @@ record ScaleResult(ScaleScenario scenario, List<SimulatedNode> nodes, List<Merge
         SimulatedNode.Hardware hardware = worker.hardware();
         double idleShare = hardware.seekNanos() > 0 ? BASELINE_EXTENT_SEEKS / (BASELINE_EXTENT_SEEKS + 1) : 1;
         double rate = hardware.diskRate()
-                * (worker.job() == ScaleScenario.Job.NONE
+                * (worker.job() == ScaleScenario.Job.NONE || worker.job() == ScaleScenario.Job.COMPUTATION
                         ? idleShare
                         : SimulatedDevice.estimateBusyShare(hardware.diskRate(), hardware.seekNanos()));
         double computeSeconds = task.computeRate() == 0 ? 0 : (double) task.bytes() / task.computeRate();

@@ -24,13 +24,15 @@ public record ScaleScenario(
         long linkRate,
         Duration backingTime,
         List<Task> tasks) {
-    /** What else uses a worker's disk. */
+    /** What else uses a worker's disk or cores. */
     public enum Job {
         NONE,
         /** Wants all of the disk's time, and bypasses the page cache. */
         DIRECT_READER,
         /** Reads through the page cache at half of the disk's rate. */
-        BUFFERED_SCAN
+        BUFFERED_SCAN,
+        /** Leaves the node a quarter of its cores, with which it transfers at a third of its link's rate. */
+        COMPUTATION
     }
 
     public record Worker(

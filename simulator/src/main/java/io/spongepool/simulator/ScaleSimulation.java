@@ -4,6 +4,7 @@ import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
+import io.spongepool.simulator.model.ProcessStaller;
 import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.Violation;
@@ -96,6 +97,9 @@ public final class ScaleSimulation {
             node.disk.device.setJobEnabled(worker.job() == ScaleScenario.Job.DIRECT_READER);
             if (worker.job() == ScaleScenario.Job.BUFFERED_SCAN) {
                 node.disk.pageCache.startScan(worker.hardware().diskRate() / 2);
+            } else if (worker.job() == ScaleScenario.Job.COMPUTATION) {
+                ScaleFault.throttleLink(node, 3);
+                new ProcessStaller(node, 0.75, Durations.MILLISECOND);
             }
         }
         nodes.forEach(SimulatedNode::start);

@@ -3,8 +3,12 @@ package io.spongepool.simulator;
 import static io.spongepool.core.common.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.simulator.ScaleScenario.Job;
 import io.spongepool.simulator.ScaleScenario.Task;
+import io.spongepool.simulator.ScaleScenario.Worker;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +61,18 @@ class TaskOrderTest {
                         task.workerIndex() > 0 ? task : new Task(0, 100_000_000, task.runBytes(), 0, 5_000_000, true));
 
         assertThat(ScaleSimulation.run(scenario, 1).get(SLOWEST)).isGreaterThan(3.2);
+    }
+
+    /** Ranked at its link's rate, the task on the slow worker writes late, and the speedup is 2.84. */
+    @Test
+    void servesTaskOfSlowWorkerEarly() {
+        Iterator<Integer> indexes = IntStream.range(0, 15).iterator();
+        ScaleScenario scenario = ScaleScenarios.create("peak-12tb", 15)
+                .withHints()
+                .withWorkers(worker -> indexes.next() == 5 ? new Worker(worker.hardware(), Job.COMPUTATION) : worker);
+
+        assertThat(ScaleSimulation.run(scenario, 1).get("speedup of the slowest task"))
+                .isGreaterThan(2.95);
     }
 
     /** The first task has filled the pool of 39 MB when two of 8 MB start on its worker. */
