@@ -43,6 +43,13 @@ public final class FailureDomainSet {
         return independent;
     }
 
+    /** Like {@link #tryAddNode}, for a caller to which all sizes from {@code maxSize} on are the same. */
+    public void addNodeUpTo(NodeInfo node, int maxSize) {
+        if (size() < maxSize) {
+            tryAddNode(node);
+        }
+    }
+
     /** Returns whether one failure can take both {@code node} and a node of this set. */
     public boolean overlaps(NodeInfo node) {
         return otherRacks.contains(node.rack()) || machines.contains(context.machines.resolveMachineId(node));

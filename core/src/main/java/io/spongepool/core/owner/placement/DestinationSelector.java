@@ -148,18 +148,18 @@ public final class DestinationSelector {
                     || (holder.isDiskBusy() && !busyAllowed)) {
                 continue;
             }
-            usable.tryAddNode(holder.getNode());
+            usable.addNodeUpTo(holder.getNode(), 2 * maxCount);
             candidates.add(holder);
             diskBytesPerSecond += holder.getLoad().diskBytesPerSecond();
             congestionVotes += holder.isCongested() ? 1 : -1;
             if (busyAllowed || priority >= holder.getLoad().minPriority()) {
-                admitting.tryAddNode(holder.getNode());
+                admitting.addNodeUpTo(holder.getNode(), maxCount);
 
                 if (holder.getLoad().lendLimitBytes() >= slotBytes) {
-                    lenders.tryAddNode(holder.getNode());
+                    lenders.addNodeUpTo(holder.getNode(), maxCount);
                 }
                 if (request.fitsMemoryOf(holder)) {
-                    withMemory.tryAddNode(holder.getNode());
+                    withMemory.addNodeUpTo(holder.getNode(), maxCount + 1);
                 }
             }
         }

@@ -91,13 +91,17 @@ public final class PlacementState {
             return new Decision(Action.LOCAL, 0, true);
         }
         selector.markActive();
+        Availability local = getLocalAvailability(hasSpace);
+        if (local == Availability.BACKED_UP && !window.isOpen()) {
+            // Each reply and append asks again, and the stripe's offer costs a pass over the working set.
+            return new Decision(Action.WAIT, 0, false);
+        }
         DestinationSelector.StripeOffer offer = selector.describeStripe(
                 session,
                 slotBytes,
                 session.isWithinQuota(
                         context.settings,
                         2L * slotBytes + session.getFlushingBytes().get()));
-        Availability local = getLocalAvailability(hasSpace);
         boolean cleanCopyPossible = !(hasMemory && memoryLasts) && cleanCopies.canCopy(chunk);
         session.setShortOfMemory(!hasMemory
                 && !offer.hasMemory()
