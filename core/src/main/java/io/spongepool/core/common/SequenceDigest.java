@@ -13,13 +13,17 @@ public final class SequenceDigest {
             if (sequence >= end) {
                 break;
             }
-            long value = isInMemory.test(copy) ? ~sequence : sequence;
-            // The SplitMix64 finalizer: sums of unmixed consecutive numbers would collide.
-            long hash = value + 0x9e3779b97f4a7c15L;
-            hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;
-            hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
-            digest += hash ^ (hash >>> 31);
+            digest += hashCopy(sequence, isInMemory.test(copy));
         }
         return digest;
+    }
+
+    /** Returns what one copy adds to a digest. */
+    public static long hashCopy(long sequence, boolean inMemory) {
+        // The SplitMix64 finalizer: sums of unmixed consecutive numbers would collide.
+        long hash = (inMemory ? ~sequence : sequence) + 0x9e3779b97f4a7c15L;
+        hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;
+        hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
+        return hash ^ (hash >>> 31);
     }
 }

@@ -4,7 +4,6 @@ import io.spongepool.core.api.CoreSettings;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
-import io.spongepool.core.common.SequenceDigest;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.owner.peer.DeleteBatcher;
@@ -22,9 +21,6 @@ public final class LeaseRenewer {
 
     /** The default lease of 45 s covers this interval, an outage of 40 s, and 2 s to connect again. */
     private static final long MAX_INTERVAL_NANOS = 3 * Durations.SECOND;
-
-    /** Further renewals wait for the next tick, which staggers them from then on. */
-    private static final int MAX_DIGESTED_COPIES_PER_TICK = 500_000;
 
     /** The ids of {@link RequestTable} are not negative, and the network uses -1. */
     private static final long IGNORED_REQUEST_ID = -2;
@@ -68,14 +64,11 @@ public final class LeaseRenewer {
         boolean searching = holders.getHolders().stream()
                 .anyMatch(holder -> holder.isUnreachableFor(RequestTable.CONTROL_TIMEOUT_NANOS, context)
                         && !holder.getLease().getCopies().isEmpty());
-        long digestedCount = 0;
         for (RemoteHolder holder : holders.getHolders()) {
             if (searching) {
                 holder.getLease().requestFirstReconciliation();
             }
-            if (digestedCount < MAX_DIGESTED_COPIES_PER_TICK
-                    && holder.getLease().isRenewalDue(now, intervalNanos)) {
-                digestedCount += holder.getLease().getCopies().size();
+            if (holder.getLease().isRenewalDue(now, intervalNanos)) {
                 holder.getLease().startRenewal(now, identity.peekSequence());
                 renewLease(holder, 0);
             } else if (holder.getLease().tryStartRepeat(now)) {
@@ -89,7 +82,7 @@ public final class LeaseRenewer {
     private void renewLease(RemoteHolder holder, long start) {
         // A copy at or above the oldest unresolved put may be about to be committed, so it is not compared.
         long horizon = holder.getLease().getResolvedSequenceLimit(identity.peekSequence());
-        long digest = SequenceDigest.compute(holder.getLease().getCopies(), start, horizon, Chunk::isInRemoteMemory);
+        long digest = holder.getLease().computeDigest(start, horizon);
 
         holders.sendRequest(
                 holder,
@@ -129,7 +122,9 @@ public final class LeaseRenewer {
             if (!heldSequences.contains(sequence)) {
                 ledger.markDamaged(chunk, chunk.getLocation());
             } else if (chunk.isInRemoteMemory() != memorySequences.contains(sequence)) {
+                holder.getLease().removeCopy(sequence);
                 ledger.commitInPlace(chunk, new Location.Remote(holder.getNode(), sequence, !chunk.isInRemoteMemory()));
+                holder.getLease().addCopy(sequence, chunk);
             }
         }
     }

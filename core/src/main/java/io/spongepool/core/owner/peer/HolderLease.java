@@ -2,6 +2,7 @@ package io.spongepool.core.owner.peer;
 
 import io.spongepool.core.common.CompactSortedMap;
 import io.spongepool.core.common.Durations;
+import io.spongepool.core.common.SequenceDigest;
 import io.spongepool.core.owner.session.Chunk;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -12,6 +13,9 @@ public final class HolderLease {
     private static final long REPEAT_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
 
     private final CompactSortedMap<Chunk> copies = new CompactSortedMap<>(Chunk::getSequence);
+    /** The digest of all {@link #copies}. */
+    private long totalDigest;
+
     /** The sequence numbers of puts that may still be committed. Reconciliation stays below the first. */
     private final NavigableSet<Long> unresolvedSequences = new TreeSet<>();
     /** The holder may have a copy that {@link #copies} lacks. */
@@ -69,13 +73,26 @@ public final class HolderLease {
         return reconciledDeleteCount < missedDeleteCount;
     }
 
+    /** The tier of {@code chunk} must not change until {@link #removeCopy}. */
     public void addCopy(long sequence, Chunk chunk) {
-        copies.put(sequence, chunk);
+        if (copies.put(sequence, chunk) == null) {
+            totalDigest += SequenceDigest.hashCopy(sequence, chunk.isInRemoteMemory());
+        }
         unresolvedSequences.remove(sequence);
     }
 
     public void removeCopy(long sequence) {
-        copies.remove(sequence);
+        Chunk chunk = copies.remove(sequence);
+        if (chunk != null) {
+            totalDigest -= SequenceDigest.hashCopy(sequence, chunk.isInRemoteMemory());
+        }
+    }
+
+    /** Returns the digest of the copies from {@code start} to below {@code end}. From 0, it visits only those beyond {@code end}. */
+    public long computeDigest(long start, long end) {
+        return start == 0
+                ? totalDigest - SequenceDigest.compute(copies, end, Long.MAX_VALUE, Chunk::isInRemoteMemory)
+                : SequenceDigest.compute(copies, start, end, Chunk::isInRemoteMemory);
     }
 
     /** Returns the sequence number below which every put is resolved. */
