@@ -3,10 +3,10 @@ package io.spongepool.simulator;
 import static io.spongepool.core.common.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spongepool.core.status.Metric;
-import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
+import io.spongepool.core.message.NodeInfo;
+import io.spongepool.core.status.Metric;
 import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;

@@ -332,6 +332,16 @@ public final class ChunkFileStore implements DiskStore {
         return context.readAhead.getCachedBytes() + context.preloader.getBytes();
     }
 
+    /** Sets the bytes of the disk mirror that count against the size cap. */
+    public void setMirrorBytes(long bytes) {
+        context.writer.setMirrorBytes(bytes);
+    }
+
+    /** Returns the part of the size cap that no file occupies, or minus the excess. */
+    public long getBytesBelowCap() {
+        return context.writer.getUnoccupiedBytes();
+    }
+
     @Override
     public void setExternalBytes(long bytes) {
         context.writer.setExternalBytes(bytes);

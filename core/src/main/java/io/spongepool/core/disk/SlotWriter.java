@@ -95,6 +95,7 @@ final class SlotWriter {
     private int maxSlotBytes;
     private int lastVolumeIndex;
     private long externalBytes;
+    private long mirrorBytes;
     private long copyingBytes;
     private long unsealedBytes;
 
@@ -140,6 +141,10 @@ final class SlotWriter {
         externalBytes = bytes;
     }
 
+    void setMirrorBytes(long bytes) {
+        mirrorBytes = bytes;
+    }
+
     /** Returns the part of the size cap that no slot has. */
     long getUnallocatedBytes() {
         long bytes = getMaxChunkFileBytes();
@@ -160,7 +165,7 @@ final class SlotWriter {
 
     /** Returns the part of the size cap that other files leave to all chunk files. */
     private long getMaxChunkFileBytes() {
-        return context.settings.maxBytes() - externalBytes;
+        return context.settings.maxBytes() - externalBytes - mirrorBytes;
     }
 
     void onTick() {

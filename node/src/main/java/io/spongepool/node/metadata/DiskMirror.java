@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * stops at the first failure. Callers never touch the disk, which can hang. Thread-safe.
  */
 final class DiskMirror {
+    static final List<String> LOG_NAMES = List.of("metadata-0", "metadata-1");
+
+    // The release budget does not count the mirror's pages, so its thread writes them back beyond these limits.
+    private static final int MAX_DIRTY_LOG_BYTES = 512 << 10;
+    private static final int MAX_DIRTY_BYTES = 8 << 20;
+
     /** Runs on the mirror's thread. */
     interface Action {
         void run() throws IOException;
@@ -39,7 +48,9 @@ final class DiskMirror {
     private volatile @Nullable IOException failure;
     private volatile boolean published;
 
-    /** Only the mirror's thread uses it. */
+    // Only the mirror's thread uses these.
+    private final Map<String, Long> dirtyBytesByName = new HashMap<>();
+    private long dirtyBytes;
     private Path path;
 
     /** {@code preparation} must create the parent of {@code publishedPath}, or reject it. */
@@ -67,6 +78,12 @@ final class DiskMirror {
                         Path target = path.resolve(name);
                         try (NativeFile file = creates ? NativeFile.create(target) : NativeFile.open(target)) {
                             file.writeFully(List.of(data.nioBuffer()), offset);
+                            limitDirtyBytes(
+                                    name,
+                                    file,
+                                    creates
+                                            ? Math.max(NativeFile.BLOCK_BYTES, data.readableBytes())
+                                            : data.readableBytes());
                         }
                     },
                     data);
@@ -76,7 +93,23 @@ final class DiskMirror {
     }
 
     void deleteFile(String name) {
-        enqueue(() -> Files.deleteIfExists(path.resolve(name)));
+        enqueue(() -> {
+            Files.deleteIfExists(path.resolve(name));
+            markClean(name);
+        });
+    }
+
+    private void limitDirtyBytes(String name, NativeFile file, long addedBytes) throws IOException {
+        long fileBytes = dirtyBytesByName.merge(name, addedBytes, Long::sum);
+        dirtyBytes += addedBytes;
+        if (dirtyBytes > MAX_DIRTY_BYTES || (fileBytes > MAX_DIRTY_LOG_BYTES && LOG_NAMES.contains(name))) {
+            file.writeBackRange(0, file.getLength());
+            markClean(name);
+        }
+    }
+
+    private void markClean(String name) {
+        dirtyBytes -= Objects.requireNonNullElse(dirtyBytesByName.remove(name), 0L);
     }
 
     /** Stops the mirror if the file was removed. */

@@ -146,7 +146,7 @@ public final class DiskMirrorKeeper {
                 DiskMirror mirror = new DiskMirror(names.createName(parent), allocator, () -> prepareParent(parent));
                 mayHaveOlderMirrors = true;
                 current = mirror;
-                core.execute(() -> target.setMirror(mirror));
+                core.execute(() -> target.setMirror(mirror, !parent.equals(locations.socketDirectory())));
                 return;
             }
         }

@@ -1,9 +1,13 @@
 package io.spongepool.node.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.port.Scheduler;
+import io.spongepool.node.os.NativeFile;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.protocol.SessionId;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,12 +39,27 @@ public final class DiskMirrorWriter {
     private static final int MAX_PASS_BYTES = 2 << 20;
 
     private static final long BACKLOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final List<String> LOG_NAMES = List.of("metadata-0", "metadata-1");
+
+    /** The mirror may exceed {@code disk.size} by this much. Its log counts in multiples of it. */
+    private static final int CAP_TOLERANCE_BYTES = 512 << 10;
+
+    /** The limit {@code disk.size}. */
+    public interface SizeCap {
+        /** Counts {@code logBytes} in place of the previous value, and returns the bytes below the cap, or minus the excess. */
+        long chargeLog(long logBytes);
+    }
 
     /** What has been queued for one mirror. */
     private static final class Progress {
         final DiskMirror mirror;
         final Map<StagedChunk, Integer> copiedLengths = new HashMap<>();
+
+        /** The mirror is in a disk directory. */
+        final boolean capped;
+
+        /** The space that the copies of chunks take. */
+        long copiedBytes;
+
         long generation = -1;
         int nameIndex;
 
@@ -52,13 +71,15 @@ public final class DiskMirrorWriter {
 
         boolean published;
 
-        Progress(DiskMirror mirror) {
+        Progress(DiskMirror mirror, boolean capped) {
+            this.capped = capped;
             this.mirror = mirror;
         }
     }
 
     private final MappedMetadataLog log;
     private final MappedMemoryStore staging;
+    private final SizeCap sizeCap;
     private final Scheduler scheduler;
     private final LocalChunkTable stagedChunks = StagedChunk.createTable();
     private final Map<SessionId, Long> lastWriteNanos = new HashMap<>();
@@ -68,22 +89,26 @@ public final class DiskMirrorWriter {
     private int remainingPassBytes;
 
     /** Create it before {@code log} is replayed. */
-    public DiskMirrorWriter(MappedMetadataLog log, MappedMemoryStore staging, Scheduler scheduler) {
+    public DiskMirrorWriter(MappedMetadataLog log, MappedMemoryStore staging, SizeCap sizeCap, Scheduler scheduler) {
+        this.sizeCap = sizeCap;
         this.log = log;
         this.staging = staging;
         this.scheduler = scheduler;
         log.setListener(this::onRecord);
     }
 
-    void setMirror(DiskMirror mirror) {
-        progress = new Progress(mirror);
+    void setMirror(DiskMirror mirror, boolean capped) {
+        progress = new Progress(mirror, capped);
         runPass();
     }
 
-    /** Stops the mirror if its log was removed. */
+    /** Stops the mirror if its log was removed, and deletes the copies for which the size cap has no room. */
     void checkMirror() {
         if (progress != null && progress.committed) {
-            progress.mirror.checkFile(LOG_NAMES.get(progress.nameIndex));
+            progress.mirror.checkFile(DiskMirror.LOG_NAMES.get(progress.nameIndex));
+            if (progress.copiedBytes > 0) {
+                schedulePass(0);
+            }
         }
     }
 
@@ -129,21 +154,26 @@ public final class DiskMirrorWriter {
         Map<StagedChunk, Integer> lengths = StagedChunk.listLengths(stagedChunks);
         recordWrites(lengths);
         remainingPassBytes = MAX_PASS_BYTES;
+        long roomBytes = updateSizeCap(current);
+        if (roomBytes < 0 && log.getActiveFile().getLength() > CAP_TOLERANCE_BYTES) {
+            current.mirror.stop(new IOException("the metadata log has no room within disk.size"));
+            return true;
+        }
         boolean chunksComplete = true;
         for (Map.Entry<SessionId, List<StagedChunk>> entry :
                 listUncopiedChunks(current, lengths).entrySet()) {
             List<StagedChunk> chunks = entry.getValue();
             boolean due = includesFastWriters || isIdle(entry.getKey()) || isSlowWriter(current, chunks, lengths);
-            chunksComplete &= due && copyChunks(current, chunks, lengths);
+            chunksComplete &= due && copyChunks(current, chunks, lengths, roomBytes);
         }
         if (!copyLog(current)) {
             remainingPassBytes = 0;
             return false;
         }
-        // The mirror's log no longer names these.
+        // The mirror's log no longer names the chunks that have left staging. The others yield to placed chunks.
         for (StagedChunk chunk : List.copyOf(current.copiedLengths.keySet())) {
-            if (!lengths.containsKey(chunk)) {
-                current.copiedLengths.remove(chunk);
+            if (!lengths.containsKey(chunk) || current.copiedBytes > roomBytes) {
+                current.copiedBytes -= roundToBlocks(requireNonNull(current.copiedLengths.remove(chunk)));
                 current.mirror.deleteFile(chunk.formatFileName());
             }
         }
@@ -152,6 +182,23 @@ public final class DiskMirrorWriter {
             current.mirror.publish();
         }
         return chunksComplete && remainingPassBytes > 0;
+    }
+
+    /** Returns the space that the copies of chunks may take. It is negative if the log has no room either. */
+    private long updateSizeCap(Progress current) {
+        if (current.capped) {
+            long belowCapBytes = sizeCap.chargeLog(log.getActiveFile().getLength() & -CAP_TOLERANCE_BYTES);
+            return Math.min(belowCapBytes, Long.MAX_VALUE / 2) + CAP_TOLERANCE_BYTES;
+        }
+        // Until then the room stays reserved, for a return to a disk directory.
+        if (current.mirror.isPublished()) {
+            sizeCap.chargeLog(0);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private static long roundToBlocks(int length) {
+        return (length + NativeFile.BLOCK_BYTES - 1) & -NativeFile.BLOCK_BYTES;
     }
 
     /** The chunks of the first pass count as idle, because the previous process's mirror may have them and is about to be deleted. */
@@ -196,14 +243,17 @@ public final class DiskMirrorWriter {
         return bytes <= SLOW_WRITER_BYTES;
     }
 
-    /** Returns false if the pass has no room for all of them. */
-    private boolean copyChunks(Progress current, List<StagedChunk> chunks, Map<StagedChunk, Integer> lengths) {
+    /** Returns false if the pass, or {@code roomBytes} for all copies, has no room for all of them. */
+    private boolean copyChunks(
+            Progress current, List<StagedChunk> chunks, Map<StagedChunk, Integer> lengths, long roomBytes) {
         for (StagedChunk chunk : chunks) {
-            if (remainingPassBytes <= 0) {
-                return false;
-            }
             int offset = current.copiedLengths.getOrDefault(chunk, 0);
             int length = lengths.getOrDefault(chunk, 0);
+            long copiedBytes = current.copiedBytes + roundToBlocks(length) - roundToBlocks(offset);
+            if (remainingPassBytes <= 0 || copiedBytes > roomBytes) {
+                return false;
+            }
+            current.copiedBytes = copiedBytes;
             current.mirror.writeRange(
                     chunk.formatFileName(),
                     offset,
@@ -224,14 +274,14 @@ public final class DiskMirrorWriter {
         boolean restarted = current.generation != source.getGeneration();
         if (restarted) {
             current.nameIndex ^= current.committed ? 1 : 0;
-            current.mirror.deleteFile(LOG_NAMES.get(current.nameIndex));
+            current.mirror.deleteFile(DiskMirror.LOG_NAMES.get(current.nameIndex));
             current.generation = source.getGeneration();
             current.logLength = LogFile.HEADER_BYTES;
             current.committed = false;
         } else if (current.logLength == source.getLength()) {
             return true;
         }
-        String name = LOG_NAMES.get(current.nameIndex);
+        String name = DiskMirror.LOG_NAMES.get(current.nameIndex);
         int end = Math.min(source.getLength(), current.logLength + MAX_PASS_BYTES);
         current.mirror.writeRange(
                 name,
@@ -245,7 +295,7 @@ public final class DiskMirrorWriter {
         current.mirror.writeRange(name, 0, source.getRecords().position(0).limit(LogFile.HEADER_BYTES), false);
         if (!current.committed) {
             current.committed = true;
-            current.mirror.deleteFile(LOG_NAMES.get(current.nameIndex ^ 1));
+            current.mirror.deleteFile(DiskMirror.LOG_NAMES.get(current.nameIndex ^ 1));
         }
         return true;
     }

@@ -76,6 +76,10 @@ public record NodeStores(
         MappedMemoryStore reservedMemory = MappedMemoryStore.openReserved(reservedFiles, runtime.workers(), core);
         memoryFiles.deleteUnusedMirrors();
         logMirrorLocation(mirror);
+        DiskMirrorWriter.SizeCap sizeCap = logBytes -> {
+            disk.setMirrorBytes(logBytes);
+            return disk.getBytesBelowCap();
+        };
         DiskMirrorKeeper diskMirror = new DiskMirrorKeeper(
                 memoryFiles,
                 new DiskMirrorKeeper.Locations(
@@ -83,7 +87,9 @@ public record NodeStores(
                         OverflowDirectories.getSocketDirectory(config),
                         config.get(Settings.DISK_RESERVE),
                         config.getStagingBytes()),
-                config.get(Settings.MIRROR_USE_DISKS) ? new DiskMirrorWriter(metadataLog, staging, core) : null,
+                config.get(Settings.MIRROR_USE_DISKS)
+                        ? new DiskMirrorWriter(metadataLog, staging, sizeCap, core)
+                        : null,
                 core,
                 mirror.sharesTmpfs(),
                 runtime.allocator());

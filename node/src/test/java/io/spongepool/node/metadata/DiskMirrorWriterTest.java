@@ -12,12 +12,12 @@ import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
 import io.spongepool.core.port.MetadataLog;
 import io.spongepool.core.port.Scheduler;
-import io.spongepool.node.storage.StoreDriver;
 import io.spongepool.node.os.TmpfsDirectoryFactory;
-import io.spongepool.protocol.SessionId;
-import io.spongepool.protocol.TierBytes;
+import io.spongepool.node.storage.StoreDriver;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
+import io.spongepool.protocol.SessionId;
+import io.spongepool.protocol.TierBytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +34,7 @@ class DiskMirrorWriterTest {
     private final StoreDriver driver = new StoreDriver();
     private final List<Runnable> timers = new ArrayList<>();
     private long nowNanos;
+    private long capBytes = Long.MAX_VALUE;
 
     @TempDir(factory = TmpfsDirectoryFactory.class)
     Path memory;
@@ -52,7 +53,7 @@ class DiskMirrorWriterTest {
         log = MappedMetadataLog.open(directory, 0);
         staging = MappedMemoryStore.openLocal(directory, driver.workers, driver.core);
         staging.finishRestore();
-        writer = new DiskMirrorWriter(log, staging, new Scheduler() {
+        writer = new DiskMirrorWriter(log, staging, logBytes -> capBytes - logBytes, new Scheduler() {
             @Override
             public long getNanos() {
                 return nowNanos;
@@ -118,10 +119,34 @@ class DiskMirrorWriterTest {
     }
 
     @Test
+    void staysWithinSizeCap() throws IOException {
+        capBytes = 2 * MIB;
+        startMirror();
+        for (int index = 0; index < 4; index++) {
+            stageChunk(1, index, MIB);
+        }
+        for (int count = 0; count < 10; count++) {
+            runPass();
+        }
+        assertThat(listCopies()).hasSize(2);
+
+        capBytes = 0;
+        runPass();
+        assertThat(listCopies()).isEmpty();
+        assertThat(mirror.getFailure()).isNull();
+
+        for (int sequence = 0; sequence < 60_000 && log.canGrow(); sequence++) {
+            log.append(SampleRecords.createCopyStored(sequence));
+        }
+        runPass();
+        assertThat(mirror.getFailure()).hasMessageContaining("disk.size");
+    }
+
+    @Test
     void neverWaitsForHungDisk() throws InterruptedException {
         CompletableFuture<Void> diskResumed = new CompletableFuture<>();
         mirror = new DiskMirror(disk.resolve("published"), ByteBufAllocator.DEFAULT, diskResumed::join);
-        writer.setMirror(mirror);
+        writer.setMirror(mirror, true);
 
         for (int index = 0; index < 40; index++) {
             stageChunk(1, index, MIB);
@@ -139,7 +164,7 @@ class DiskMirrorWriterTest {
     private void startMirror() {
         mirror = new DiskMirror(disk.resolve("published"), ByteBufAllocator.DEFAULT, () -> {});
         waitUntilMirrorIsIdle();
-        writer.setMirror(mirror);
+        writer.setMirror(mirror, true);
         waitUntilMirrorIsIdle();
         assertThat(mirror.isPublished()).isTrue();
     }
