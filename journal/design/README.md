@@ -87,6 +87,7 @@ Each file has one problem, the options that were tried with their figures, and t
 
 - [Structure of the core](core-structure.md)
 - [The metadata log: one commit word, two preallocated files](metadata-log.md)
+- [Compact metadata, and compaction in steps](compact-metadata.md)
 - [A mirror on tmpfs replaces the copies on disk](tmpfs-mirror.md)
 - [Stable ids for nodes and machines](stable-ids.md)
 - [Proving who has answered](addressing.md)

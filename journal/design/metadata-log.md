@@ -41,7 +41,7 @@ three runs in fresh JVMs:
 
 Decoding is about 3% of the restart. The heap is 180 bytes a chunk, of which 68 are `TreeMap` entries and their boxed
 keys. Compaction runs on the core executor, so it pauses such an owner for at least 70 to 190 ms, once for every 10 MB
-appended. An incremental compaction was not tried.
+appended. Compaction [now runs in steps](compact-metadata.md), and the files keep at most 32 MiB spare.
 
 Jazzer ran 2.0 million inputs through the decoder and 0.5 million whole files without a finding.
 

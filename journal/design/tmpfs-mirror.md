@@ -84,7 +84,11 @@ A copy is named by its session, file, chunk and slot, as in 0.2.1, so it is vali
 runs on the core executor, where no slot can change, and is skipped while the previous one is still queued. So no writer ever waits for the disk, and a write has no extra copy.
 A graceful stop copies everything. A worker with one tmpfs now loses the last moments' writes as it did in 0.2.1, where the first disk mirror lost milliseconds.
 
-`bench peak --set nodes.owners.count=5 --set nodes.lenders.count=3 --set stores=spongepool`, in alternating runs on three cores of a loaded machine.
+The first version counted toward neither `disk.size` nor the release budget, and five regression cases of 0.2.1's copies failed. Now the log counts toward `disk.size`, copies of
+chunks take only its free room, and a log without room moves beside the socket. The mirror's thread writes back each 512 KiB of the log, and all beyond 8 MiB of dirty pages.
+If `disk.size` is full and the socket is on a tmpfs, the log can only stop or exceed the cap. It exceeds it, as in 0.2.1, until chunks are freed.
+
+Before those limits, `bench peak --set nodes.owners.count=5 --set nodes.lenders.count=3 --set stores=spongepool`, in alternating runs on three cores of a loaded machine.
 Seeks and bytes are more reliable there than seconds. A first run with the mirror shared its cores with tests, and took 44.2 s with 2,466 and 1,768 seeks.
 
 | Disk mirror | Seconds | Owners' seeks | Lenders' seeks | Owners' GiB written |

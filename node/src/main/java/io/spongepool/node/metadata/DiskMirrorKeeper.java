@@ -1,6 +1,7 @@
 package io.spongepool.node.metadata;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.spongepool.node.storage.Directories;
 import io.spongepool.node.storage.DirectoryLock;
 import io.spongepool.node.storage.ThreadPools;
 import io.spongepool.node.storage.memory.MemoryDirectory;
@@ -53,6 +54,7 @@ public final class DiskMirrorKeeper {
     private final boolean lacksSecondTmpfs;
     private final ByteBufAllocator allocator;
     private final DiskMirrorNames names;
+    private final DiskMirrorWriter.Site diskSite;
     private final Map<Path, FailedMirror> failuresByParent = new HashMap<>();
 
     /** The parents that have lacked room since a mirror last started. */
@@ -79,6 +81,9 @@ public final class DiskMirrorKeeper {
         this.lacksSecondTmpfs = lacksSecondTmpfs;
         this.allocator = allocator;
         names = new DiskMirrorNames(memoryDirectory.getPath());
+        diskSite = isTmpfs(Files.getFileStore(Directories.findExistingAncestor(locations.socketDirectory())))
+                ? DiskMirrorWriter.Site.DISK
+                : DiskMirrorWriter.Site.DISK_WITH_FALLBACK;
     }
 
     /** Call it periodically, from one thread. */
@@ -146,7 +151,9 @@ public final class DiskMirrorKeeper {
                 DiskMirror mirror = new DiskMirror(names.createName(parent), allocator, () -> prepareParent(parent));
                 mayHaveOlderMirrors = true;
                 current = mirror;
-                core.execute(() -> target.setMirror(mirror, !parent.equals(locations.socketDirectory())));
+                core.execute(() -> target.setMirror(
+                        mirror,
+                        parent.equals(locations.socketDirectory()) ? DiskMirrorWriter.Site.BESIDE_SOCKET : diskSite));
                 return;
             }
         }
@@ -157,7 +164,7 @@ public final class DiskMirrorKeeper {
         FileStore store = Files.getFileStore(besideSocket ? parent.resolveSibling("") : parent);
         long requiredBytes = locations.mirrorBytes()
                 + (fullParents.containsAll(locations.diskDirectories().get()) ? 0 : locations.reserveBytes());
-        if ((besideSocket && store.type().equals("tmpfs")) || store.getUsableSpace() < requiredBytes) {
+        if ((besideSocket && isTmpfs(store)) || store.getUsableSpace() < requiredBytes) {
             fullParents.add(parent);
             throw new IOException("no disk has " + requiredBytes + " free bytes");
         }
@@ -167,6 +174,10 @@ public final class DiskMirrorKeeper {
             throw new IOException(parent + " is not mounted");
         }
         fullParents.clear();
+    }
+
+    private static boolean isTmpfs(FileStore store) {
+        return store.type().equals("tmpfs");
     }
 
     private void deleteOlderMirrors(long firstKeptMicros) {

@@ -49,13 +49,21 @@ public final class DiskMirrorWriter {
         long chargeLog(long logBytes);
     }
 
+    /** Where a mirror is. */
+    enum Site {
+        /** In a disk directory, from which it can move beside the socket. */
+        DISK_WITH_FALLBACK,
+
+        /** In a disk directory, while the socket is on a tmpfs. A log without room then exceeds {@code disk.size}. */
+        DISK,
+        BESIDE_SOCKET
+    }
+
     /** What has been queued for one mirror. */
     private static final class Progress {
         final DiskMirror mirror;
         final Map<StagedChunk, Integer> copiedLengths = new HashMap<>();
-
-        /** The mirror is in a disk directory. */
-        final boolean capped;
+        final Site site;
 
         /** The space that the copies of chunks take. */
         long copiedBytes;
@@ -71,8 +79,8 @@ public final class DiskMirrorWriter {
 
         boolean published;
 
-        Progress(DiskMirror mirror, boolean capped) {
-            this.capped = capped;
+        Progress(DiskMirror mirror, Site site) {
+            this.site = site;
             this.mirror = mirror;
         }
     }
@@ -97,8 +105,8 @@ public final class DiskMirrorWriter {
         log.setListener(this::onRecord);
     }
 
-    void setMirror(DiskMirror mirror, boolean capped) {
-        progress = new Progress(mirror, capped);
+    void setMirror(DiskMirror mirror, Site site) {
+        progress = new Progress(mirror, site);
         runPass();
     }
 
@@ -155,7 +163,9 @@ public final class DiskMirrorWriter {
         recordWrites(lengths);
         remainingPassBytes = MAX_PASS_BYTES;
         long roomBytes = updateSizeCap(current);
-        if (roomBytes < 0 && log.getActiveFile().getLength() > CAP_TOLERANCE_BYTES) {
+        if (roomBytes < 0
+                && current.site == Site.DISK_WITH_FALLBACK
+                && log.getActiveFile().getLength() > CAP_TOLERANCE_BYTES) {
             current.mirror.stop(new IOException("the metadata log has no room within disk.size"));
             return true;
         }
@@ -186,7 +196,7 @@ public final class DiskMirrorWriter {
 
     /** Returns the space that the copies of chunks may take. It is negative if the log has no room either. */
     private long updateSizeCap(Progress current) {
-        if (current.capped) {
+        if (current.site != Site.BESIDE_SOCKET) {
             long belowCapBytes = sizeCap.chargeLog(log.getActiveFile().getLength() & -CAP_TOLERANCE_BYTES);
             return Math.min(belowCapBytes, Long.MAX_VALUE / 2) + CAP_TOLERANCE_BYTES;
         }
@@ -198,7 +208,7 @@ public final class DiskMirrorWriter {
     }
 
     private static long roundToBlocks(int length) {
-        return (length + NativeFile.BLOCK_BYTES - 1) & -NativeFile.BLOCK_BYTES;
+        return ((long) length + NativeFile.BLOCK_BYTES - 1) & -NativeFile.BLOCK_BYTES;
     }
 
     /** The chunks of the first pass count as idle, because the previous process's mirror may have them and is about to be deleted. */

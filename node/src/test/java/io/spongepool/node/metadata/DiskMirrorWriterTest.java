@@ -146,7 +146,7 @@ class DiskMirrorWriterTest {
     void neverWaitsForHungDisk() throws InterruptedException {
         CompletableFuture<Void> diskResumed = new CompletableFuture<>();
         mirror = new DiskMirror(disk.resolve("published"), ByteBufAllocator.DEFAULT, diskResumed::join);
-        writer.setMirror(mirror, true);
+        writer.setMirror(mirror, DiskMirrorWriter.Site.DISK_WITH_FALLBACK);
 
         for (int index = 0; index < 40; index++) {
             stageChunk(1, index, MIB);
@@ -164,7 +164,7 @@ class DiskMirrorWriterTest {
     private void startMirror() {
         mirror = new DiskMirror(disk.resolve("published"), ByteBufAllocator.DEFAULT, () -> {});
         waitUntilMirrorIsIdle();
-        writer.setMirror(mirror, true);
+        writer.setMirror(mirror, DiskMirrorWriter.Site.DISK_WITH_FALLBACK);
         waitUntilMirrorIsIdle();
         assertThat(mirror.isPublished()).isTrue();
     }
