@@ -37,6 +37,7 @@ Each file has one problem, the options that were tried with their figures, and t
 - [Holder choice under stale hints](holder-choice.md)
 - [Stripe width and chunk size](stripe-width.md)
 - [Idle memory behind a poor disk](poor-disks.md)
+- [Owners that are short of cores](slow-owners.md)
 - [Racks as failure domains](rack-failure-domains.md)
 - [A lost machine and a lost rack at the peak, on 48 machines](rack-loss-on-48-machines.md)
 - [Drains and faults at the peak](drains-at-the-peak.md)
