@@ -16,7 +16,9 @@ public final class RemoteHolder {
     private final PutWindow putWindow = new PutWindow();
     private final PutFailureHistory putFailures = new PutFailureHistory();
     private final PathIntegrity pathIntegrity = new PathIntegrity();
+    private final EvictionEstimate evictions = new EvictionEstimate();
     private Load load = Load.NONE;
+    private boolean reclaimed;
     private boolean inWorkingSet;
     private long lastOverloadRunningNanos = Durations.NEVER;
 
@@ -64,7 +66,21 @@ public final class RemoteHolder {
     }
 
     void setLoad(Load load) {
+        evictions.recordLoad(this.load, load);
         this.load = load;
+    }
+
+    EvictionEstimate getEvictions() {
+        return evictions;
+    }
+
+    /** Returns whether this is one of a few holders whose disks alone must serve what they had lent. */
+    public boolean isReclaimed() {
+        return reclaimed;
+    }
+
+    void setReclaimed(boolean reclaimed) {
+        this.reclaimed = reclaimed;
     }
 
     boolean isInWorkingSet() {
@@ -104,7 +120,7 @@ public final class RemoteHolder {
 
     /** Returns whether puts should avoid this holder. Another holder costs them nothing, so a short pause suffices. */
     public boolean isSuspect(long nowNanos) {
-        return health.isSuspect(nowNanos) || pathIntegrity.isSuspect(nowNanos);
+        return reclaimed || health.isSuspect(nowNanos) || pathIntegrity.isSuspect(nowNanos);
     }
 
     public long getPutBytes() {

@@ -47,6 +47,29 @@ final class SlowHolderDetector {
     }
 
     /**
+     * Marks the holders whose disks need over {@code maxReadNanos} to read what a reclaim has evicted. Every merge would wait for
+     * those disks, whereas rebuilds spread the same bytes over the disks of all parities.
+     */
+    static void markReclaimedHolders(Collection<RemoteHolder> holders, long maxReadNanos) {
+        List<RemoteHolder> reclaimedHolders = new ArrayList<>();
+        int usedCount = 0;
+        for (RemoteHolder holder : holders) {
+            holder.setReclaimed(false);
+            if (holder.getLease().getCopies().isEmpty()) {
+                holder.getEvictions().clear();
+                continue;
+            }
+            usedCount++;
+            if (holder.getEvictions().getReadNanos(holder.getLoad()) > maxReadNanos) {
+                reclaimedHolders.add(holder);
+            }
+        }
+        if (reclaimedHolders.size() <= usedCount / MAX_SLOW_DIVISOR) {
+            reclaimedHolders.forEach(holder -> holder.setReclaimed(true));
+        }
+    }
+
+    /**
      * Rules out this node's own link. If that has just become slow, the other holders' earlier samples say nothing. And it delays
      * most the holders with the most transfers in flight, which then have the highest rates.
      */

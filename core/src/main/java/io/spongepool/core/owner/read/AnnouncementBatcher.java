@@ -79,7 +79,7 @@ final class AnnouncementBatcher {
             // The reader announces the other inputs of a rebuild anyway.
             Stripe stripe = pendingChunk.getStripe();
             Chunk chunk =
-                    stripe != null && rebuilder.isSuspect(pendingChunk) && rebuilder.hasHealthySiblings(pendingChunk)
+                    stripe != null && rebuilder.isRebuildPlanned(pendingChunk)
                             ? stripe.getParity()
                             : pendingChunk;
             if (chunk.getLocation() instanceof Location.Remote remote) {

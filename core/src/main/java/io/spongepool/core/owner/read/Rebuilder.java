@@ -75,6 +75,18 @@ public final class Rebuilder {
                         && holders.getOrCreate(remote.holder()).isSlowToRead(context.getNanos()));
     }
 
+    /** Returns whether a task's read of {@code chunk} starts with a rebuild, so that its parity should be announced instead. */
+    boolean isRebuildPlanned(Chunk chunk) {
+        boolean avoided = isSuspect(chunk)
+                || (isOnReclaimedHolder(chunk) && listSiblings(chunk).stream().noneMatch(this::isOnReclaimedHolder));
+        return avoided && hasHealthySiblings(chunk);
+    }
+
+    private boolean isOnReclaimedHolder(Chunk chunk) {
+        return chunk.getLocation() instanceof Location.Remote remote
+                && holders.getOrCreate(remote.holder()).isReclaimed();
+    }
+
     /**
      * Returns whether the chunk's source is much slower than the sources of all its siblings. Disks that are equally
      * busy never are, so a rebuild does not add to their load. See journal/design/slow-holders.md.
@@ -121,7 +133,7 @@ public final class Rebuilder {
             return;
         }
         for (Chunk member : stripe.getMembers()) {
-            if (member != range.chunk() && !member.isParity() && (isSuspect(member) || isSlowerThanSiblings(member))) {
+            if (member != range.chunk() && !member.isParity() && (isRebuildPlanned(member) || isSlowerThanSiblings(member))) {
                 cache.offerChunk(range.chunk(), data, context.getNanos());
                 return;
             }
