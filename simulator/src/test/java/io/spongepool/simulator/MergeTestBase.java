@@ -147,13 +147,17 @@ abstract class MergeTestBase {
     }
 
     void startCluster(List<Hardware> hardware) {
+        startCluster(hardware, true);
+    }
+
+    void startCluster(List<Hardware> hardware, boolean tierOrderStrict) {
         var settings = new NodeParameters(
                 List.of("n1"),
                 CHUNK_BYTES,
                 8,
                 BUFFER_CHUNKS,
                 48,
-                true,
+                tierOrderStrict,
                 Duration.ofSeconds(1),
                 Long.MAX_VALUE,
                 LINK_RATE);

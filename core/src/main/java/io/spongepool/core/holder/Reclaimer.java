@@ -73,7 +73,7 @@ public final class Reclaimer {
 
     public void drain() {
         if (!draining) {
-            drainGrace.start(getChunkBytes());
+            drainGrace.start(getMovableBytes());
         }
         changeLending(new LogRecord.LendingChanged(lendLimitBytes, true));
     }
@@ -84,7 +84,7 @@ public final class Reclaimer {
             return;
         }
         reservedMemory.applyLendLimit(draining ? 0 : lendLimitBytes);
-        drainGrace.update(getChunkBytes());
+        drainGrace.update(getMovableBytes());
         cleanCopies.shrinkTo(getRetentionLimitBytes() - capacity.getLentMemory().getUsedBytes());
         capacity.getLentMemory().setLimit(getRetentionLimitBytes());
         capacity.setSpareBytes(Math.max(0, getRetentionLimitBytes() - capacity.getLentBytes()));
@@ -106,9 +106,7 @@ public final class Reclaimer {
 
     public HolderState getState() {
         if (draining) {
-            return leases.countCopies() == 0
-                            && capacity.getLentMemory().getUsedBytes() == 0
-                            && reservedMemory.getUnreturnedBytes() == 0
+            return leases.countCopies() == 0 && capacity.getLentBytes() == 0 && reservedMemory.getUnreturnedBytes() == 0
                     ? HolderState.DRAINED
                     : HolderState.DRAINING;
         }
@@ -237,9 +235,9 @@ public final class Reclaimer {
                 + reservedMemory.getUnreturnedBytes();
     }
 
-    /** Returns the lent memory without the clean copies. */
-    private long getChunkBytes() {
-        return capacity.getLentMemory().getUsedBytes() + reservedMemory.getUsedBytes();
+    /** Returns the lent memory that owners move in a drain, which includes the clean copies. */
+    private long getMovableBytes() {
+        return capacity.getLentBytes() + reservedMemory.getUsedBytes();
     }
 
     private boolean hasReservedExcess() {

@@ -74,6 +74,11 @@ public record Load(
         return Math.max(diskFreeBytes, memoryFreeBytes);
     }
 
+    /** Returns whether the holder has reported that it lends neither memory nor disk space, as in a drain. */
+    public boolean isDraining() {
+        return incarnation != 0 && lendLimitBytes == 0 && diskFreeBytes == 0;
+    }
+
     public long getForecastBytes() {
         return (long) (forecastNanos / 1e9 * diskBytesPerSecond);
     }

@@ -28,6 +28,7 @@ import io.spongepool.core.owner.placement.DestinationSelector;
 import io.spongepool.core.owner.placement.PlacementState;
 import io.spongepool.core.owner.placement.SessionRanking;
 import io.spongepool.core.owner.read.ChunkVerifier;
+import io.spongepool.core.owner.read.CleanCopyMover;
 import io.spongepool.core.owner.read.CopyReader;
 import io.spongepool.core.owner.read.FileReader;
 import io.spongepool.core.owner.read.LocalMemberScrubber;
@@ -98,6 +99,7 @@ public final class Owner {
     private final Discarder discarder;
     private final Relocator relocator;
     private final Repairer repairer;
+    private final CleanCopyMover cleanCopyMover;
     private final DiskOutage diskOutage;
     private final SessionTable sessions;
     private final OwnerRecovery recovery;
@@ -167,6 +169,7 @@ public final class Owner {
         RangeDecoder decoder = new RangeDecoder(context, identity, fetcher, transfers, this::onRangeRead);
         Restager restager = new Restager(context, ledger, decoder, flusher::onStaged);
         relocator = new Relocator(context, holders, ledger, selector, sweep, fetcher, mover, restager, progress);
+        cleanCopyMover = new CleanCopyMover(cleanCopies, copyReader);
         repairer = new Repairer(
                 context,
                 repairReserve,
@@ -254,6 +257,7 @@ public final class Owner {
         scrubber.onTick();
         redundancy.onTick();
         repairer.onTick();
+        cleanCopyMover.onTick();
         diskOutage.onTick();
         updatePlacementRates();
         waits.onTick();

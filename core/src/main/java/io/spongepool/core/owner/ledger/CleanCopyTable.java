@@ -18,6 +18,7 @@ import io.spongepool.core.owner.peer.WorkingSet;
 import io.spongepool.core.owner.session.Chunk;
 import io.spongepool.core.owner.session.OwnedFile;
 import io.spongepool.protocol.Tier;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -156,6 +157,20 @@ public final class CleanCopyTable {
             return null;
         }
         return holders.getOrCreate(copy.holder()).isSlowToRead(context.getNanos()) ? null : copy;
+    }
+
+    public List<Chunk> listChunksOnDrainingHolders() {
+        List<Chunk> chunks = new ArrayList<>();
+        groupsByHolder.forEach((node, retained) -> {
+            RemoteHolder holder = holders.getOrCreate(node);
+            if (holder.getLoad().isDraining() && holder.isAnswering()) {
+                retained.groupIds.stream()
+                        .flatMap(groupId -> requireNonNull(groupsById.get(groupId)).copies().entrySet().stream())
+                        .filter(entry -> entry.getValue().holder().equals(node))
+                        .forEach(entry -> chunks.add(entry.getKey()));
+            }
+        });
+        return chunks;
     }
 
     /** Returns whether the neighbors of {@code chunk} on its disk probably have copies, so that reading ahead is waste. */

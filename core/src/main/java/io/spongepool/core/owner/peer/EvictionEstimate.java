@@ -10,8 +10,8 @@ final class EvictionEstimate {
     void recordLoad(Load previous, Load current) {
         long growthBytes = current.lendLimitBytes() - previous.lendLimitBytes();
         long usedBytes = previous.lendLimitBytes() - previous.memoryFreeBytes();
-        if (current.diskFreeBytes() == 0) {
-            // The holder drains, so its chunks leave from memory.
+        if (current.isDraining()) {
+            // Its chunks leave from memory.
             evictedBytes = 0;
         } else if (growthBytes > 0) {
             // The holder loads announced chunks into the memory that has returned.

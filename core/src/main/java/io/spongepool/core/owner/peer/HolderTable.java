@@ -158,7 +158,8 @@ public final class HolderTable {
 
     public void onTick() {
         SlowHolderDetector.penalizeSlowHolders(holders.values(), context.getNanos());
-        SlowHolderDetector.markReclaimedHolders(holders.values(), context.settings.getBackingTime().toNanos() / 2);
+        SlowHolderDetector.markReclaimedHolders(
+                holders.values(), context.settings.getBackingTime().toNanos() / 2);
         List<RemoteHolder> unusedHolders =
                 holders.values().stream().filter(RemoteHolder::isUnused).toList();
         for (RemoteHolder holder : unusedHolders) {

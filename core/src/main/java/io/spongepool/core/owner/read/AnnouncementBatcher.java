@@ -79,9 +79,7 @@ final class AnnouncementBatcher {
             // The reader announces the other inputs of a rebuild anyway.
             Stripe stripe = pendingChunk.getStripe();
             Chunk chunk =
-                    stripe != null && rebuilder.isRebuildPlanned(pendingChunk)
-                            ? stripe.getParity()
-                            : pendingChunk;
+                    stripe != null && rebuilder.isRebuildPlanned(pendingChunk) ? stripe.getParity() : pendingChunk;
             if (chunk.getLocation() instanceof Location.Remote remote) {
                 sequencesByDestination
                         .computeIfAbsent(new Destination(session, remote.holder()), unused -> new ArrayList<>())

@@ -145,7 +145,9 @@ public final class RangeFetcher {
         }
 
         void start() {
-            if (mode == Mode.READ ? rebuilder.isRebuildPlanned(chunk) : rebuilder.isSuspect(chunk) && rebuilder.hasHealthySiblings(chunk)) {
+            if (mode == Mode.READ
+                    ? rebuilder.isRebuildPlanned(chunk)
+                    : rebuilder.isSuspect(chunk) && rebuilder.hasHealthySiblings(chunk)) {
                 startRebuild();
                 context.schedule(2 * holders.getHedgeDelayNanos(), this::readCopy);
             } else if (rebuilder.isSlowerThanSiblings(chunk)) {

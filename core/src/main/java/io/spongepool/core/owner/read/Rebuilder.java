@@ -133,7 +133,9 @@ public final class Rebuilder {
             return;
         }
         for (Chunk member : stripe.getMembers()) {
-            if (member != range.chunk() && !member.isParity() && (isRebuildPlanned(member) || isSlowerThanSiblings(member))) {
+            if (member != range.chunk()
+                    && !member.isParity()
+                    && (isRebuildPlanned(member) || isSlowerThanSiblings(member))) {
                 cache.offerChunk(range.chunk(), data, context.getNanos());
                 return;
             }
