@@ -81,6 +81,7 @@ Each file has one problem, the options that were tried with their figures, and t
 - [XOR and CRC32C in one pass](parity-computation.md)
 - [CPU per byte of a whole cluster](node-cpu.md)
 - [The CPU time of a read from remote memory](read-path.md)
+- [Batches of gets, and the rest of an owner's CPU time](get-batches.md)
 - [Isolating the tasks of one node](read-isolation.md)
 - [The CPU time of a write to remote memory](write-path.md)
 
