@@ -27,6 +27,7 @@ Each file has one problem, the options that were tried with their figures, and t
 - [Unwritten chunks under the multi-generation LRU](multi-generation-lru.md)
 - [The release budget and the pool limit in containers and with large pages](release-budget-in-containers.md)
 - [Reclaim on busy disks](reclaim-on-busy-disks.md)
+- [Reserved memory: a second instance of the store of staging](reserved-memory.md)
 - [Measuring a reclaim under load](reclaim-under-load.md)
 - [Node footprint](node-footprint.md)
 
