@@ -6,6 +6,8 @@
 - **Seeds 11669, 16280, 25916 and 78685, P3.** A lender has started no eviction 2 s after a reclaim. In 16280 it reclaims 10 KiB.
   In 78685 it has just restarted after a write-back error. The causes were not found, and the check may be stricter than the promise, as it
   [has been before](../design/simulator.md). 16280 and 78685 pass at 5d20b8a5, but any change reorders a seed's events, so that shows no regression.
+- **A replay at cac0a257** showed that each of those four lenders was within its limit at most 30 s later, far inside P3's 120 s. In 16280 an urgent eviction already covered the whole
+  excess, but the disk wrote none of it in the 2 s. The other three begin 1, 12 and 3 s after a fault's end, and have no urgent eviction. In 78685 one starts after 4.3 s.
 - **Not fixed, and nothing was built.**
 - **Test.** None. The seeds fail at cac0a257, where `OpenSeedTest` expects that. The removal of the health check's probes reordered their events, and they
   pass since then without a fix. New ones need a search of 100,000 seeds, about 11 core-hours, which was not run.

@@ -176,6 +176,18 @@ public final class CompactSortedMap<T> extends AbstractMap<Long, T> {
                 return new PageIterator<>(Long.MIN_VALUE, Function.identity());
             }
 
+            /** Unlike an iterator, it does not load each value from memory. */
+            @Override
+            public Object[] toArray() {
+                Object[] values = new Object[size];
+                int count = 0;
+                for (Page page : pages) {
+                    System.arraycopy(page.values, 0, values, count, page.size);
+                    count += page.size;
+                }
+                return values;
+            }
+
             @Override
             public int size() {
                 return size;

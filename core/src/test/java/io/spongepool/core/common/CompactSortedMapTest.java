@@ -36,6 +36,7 @@ class CompactSortedMapTest {
             }
         }
         assertThat(List.copyOf(map.entrySet())).isEqualTo(List.copyOf(expected.entrySet()));
+        assertThat(map.values().toArray()).isEqualTo(expected.values().toArray());
         expected.keySet().forEach(map::remove);
         assertThat(map.size()).isZero();
         assertThat(map.values().iterator().hasNext()).isFalse();

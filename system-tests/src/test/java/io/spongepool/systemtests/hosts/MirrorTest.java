@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,9 @@ class MirrorTest {
             }
             verifyFile(file, 1, 300_000);
         }
+        Path mirror = node.findMirrorDirectory().orElseThrow();
+        await().atMost(Tasks.TIMEOUT).until(() -> Files.notExists(mirror.resolve("segment-0")));
+        waitUntilDiskMirrorHasNoChunks();
     }
 
     @Test
@@ -250,6 +254,7 @@ class MirrorTest {
 
             verifyFile(file, 1, 100_000);
         }
+        waitUntilDiskMirrorHasNoChunks();
     }
 
     @Test
@@ -272,6 +277,14 @@ class MirrorTest {
 
             verifyFile(file, 1, FILE_BYTES);
         }
+    }
+
+    private void waitUntilDiskMirrorHasNoChunks() {
+        await().atMost(Tasks.TIMEOUT).ignoreExceptions().until(() -> {
+            try (Stream<Path> paths = Files.walk(node.getDirectory())) {
+                return paths.noneMatch(path -> path.toString().matches(".*/disk-mirror-[^/]*/(?!metadata-).*"));
+            }
+        });
     }
 
     /** The committed length of a standby file is negative. */
