@@ -5,9 +5,6 @@ import static io.spongepool.core.common.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.spongepool.core.api.Callback;
-import io.spongepool.core.api.Failure;
-import io.spongepool.core.api.ReadMode;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Metric;
 import io.spongepool.simulator.model.EventQueue;
@@ -15,30 +12,17 @@ import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reclaims at full size and rates, while other jobs' readers make the kernel throttle the lenders' write-back. */
-class BusyDiskReclaimTest {
-    private static final int MIB = 1 << 20;
-    private static final int CHUNK_BYTES = 4 * MIB;
-    private static final long GIB = 1L << 30;
+class BusyDiskReclaimTest extends LargeFileTestBase {
     private static final long DISK_RATE = 150L * MIB;
     private static final int LENDER_COUNT = 4;
     private static final NodeParameters SETTINGS = new NodeParameters(
             List.of("n0"), CHUNK_BYTES, 8, 32, 48, false, Duration.ofSeconds(1), Long.MAX_VALUE, 1190L * MIB);
-
-    private EventQueue queue = new EventQueue(1);
-    private final List<SimulatedNode> lenders = new ArrayList<>();
-    private final List<SimulatedNode> owners = new ArrayList<>();
-    private final List<SimulatedClient> clients = new ArrayList<>();
-    private final List<Failure> failures = new ArrayList<>();
-    private long fileBytes;
-    private int finishedCount;
 
     /** A lender with 48 GiB has as many unwritten bytes as its idle disk writes in the backing time. */
     @ParameterizedTest(name = "{0} GiB, {1} readers on {2} lenders")
@@ -211,43 +195,7 @@ class BusyDiskReclaimTest {
         waitForClients();
     }
 
-    private void waitForClients() {
-        queue.runUntil(() -> finishedCount == clients.size() || !failures.isEmpty(), 1000 * SECOND);
-        assertThat(failures).isEmpty();
-        assertThat(finishedCount).isEqualTo(clients.size());
-        finishedCount = 0;
-    }
-
-    private void appendChunks(SimulatedClient client, long offset) {
-        if (offset == fileBytes) {
-            finishedCount++;
-        } else {
-            client.append(
-                    0,
-                    offset,
-                    CHUNK_BYTES,
-                    offset + CHUNK_BYTES == fileBytes,
-                    Callback.of(length -> appendChunks(client, length), failures::add));
-        }
-    }
-
-    private void readChunks(SimulatedClient client, long offset) {
-        if (offset == fileBytes) {
-            finishedCount++;
-        } else {
-            Consumer<Boolean> readNext = intact -> {
-                assertThat(intact).isTrue();
-                readChunks(client, offset + CHUNK_BYTES);
-            };
-            client.read(0, offset, CHUNK_BYTES, ReadMode.SEQUENTIAL, Callback.of(readNext, failures::add));
-        }
-    }
-
     private static void setLendLimit(List<SimulatedNode> nodes, long bytes) {
         nodes.forEach(node -> node.execute(core -> core.getAdminService().setLendLimit(bytes)));
-    }
-
-    private static long sumMetric(List<SimulatedNode> nodes, Metric metric) {
-        return nodes.stream().mapToLong(node -> node.getStatus().get(metric)).sum();
     }
 }

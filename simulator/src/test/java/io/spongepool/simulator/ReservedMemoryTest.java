@@ -4,16 +4,13 @@ import static io.spongepool.core.common.Durations.MILLISECOND;
 import static io.spongepool.core.common.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
-import io.spongepool.core.api.ReadMode;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.owner.transfer.BlockedEvictions;
 import io.spongepool.core.status.HolderState;
 import io.spongepool.core.status.Metric;
 import io.spongepool.core.status.Problem;
-import io.spongepool.simulator.model.EventQueue;
 import io.spongepool.simulator.model.NodeParameters;
 import io.spongepool.simulator.model.SimulatedNetwork;
 import io.spongepool.simulator.model.SimulatedNode;
@@ -21,30 +18,19 @@ import io.spongepool.simulator.model.SimulatedNode.Hardware;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reserved memory at full rates. Lenders have no pool unless a test gives them one. */
-class ReservedMemoryTest {
-    private static final int MIB = 1 << 20;
-    private static final int CHUNK_BYTES = 4 * MIB;
-    private static final long GIB = 1L << 30;
+class ReservedMemoryTest extends LargeFileTestBase {
     private static final long LINK_RATE = 1190L * MIB;
     private static final Hardware WITH_DISK =
             new Hardware(0, GIB / 4, Long.MAX_VALUE, 500 * GIB, 150L * MIB, 8 * MILLISECOND);
     private static final Hardware DISKLESS = WITH_DISK.withoutDisk();
 
-    private final EventQueue queue = new EventQueue(1);
-    private final List<SimulatedNode> lenders = new ArrayList<>();
-    private final List<SimulatedNode> owners = new ArrayList<>();
-    private final List<SimulatedClient> clients = new ArrayList<>();
-    private final List<Failure> failures = new ArrayList<>();
     private long quotaBytes = Long.MAX_VALUE;
-    private long fileBytes;
-    private int finishedCount;
 
     @Test
     void servesDisklessOwnerAtLinkRate() {
@@ -284,38 +270,6 @@ class ReservedMemoryTest {
         waitForClients();
     }
 
-    private void waitForClients() {
-        queue.runUntil(() -> finishedCount == clients.size() || !failures.isEmpty(), 1000 * SECOND);
-        assertThat(failures).isEmpty();
-        assertThat(finishedCount).isEqualTo(clients.size());
-        finishedCount = 0;
-    }
-
-    private void appendChunks(SimulatedClient client, long offset) {
-        if (offset == fileBytes) {
-            finishedCount++;
-        } else {
-            client.append(
-                    0,
-                    offset,
-                    CHUNK_BYTES,
-                    offset + CHUNK_BYTES == fileBytes,
-                    Callback.of(length -> appendChunks(client, length), failures::add));
-        }
-    }
-
-    private void readChunks(SimulatedClient client, long offset) {
-        if (offset == fileBytes) {
-            finishedCount++;
-        } else {
-            Consumer<Boolean> readNext = intact -> {
-                assertThat(intact).isTrue();
-                readChunks(client, offset + CHUNK_BYTES);
-            };
-            client.read(0, offset, CHUNK_BYTES, ReadMode.SEQUENTIAL, Callback.of(readNext, failures::add));
-        }
-    }
-
     private long measureReclaimSeconds(List<SimulatedNode> nodes) {
         long startNanos = queue.getNanos();
         nodes.forEach(node -> setLendLimit(node, 0));
@@ -334,9 +288,5 @@ class ReservedMemoryTest {
         return node.getStatus().summary().inferDetails().problems().stream()
                 .map(Problem::title)
                 .toList();
-    }
-
-    private static long sumMetric(List<SimulatedNode> nodes, Metric metric) {
-        return nodes.stream().mapToLong(node -> node.getStatus().get(metric)).sum();
     }
 }
