@@ -3,7 +3,6 @@ package io.spongepool.core.owner.ledger;
 import static java.util.Objects.requireNonNull;
 
 import io.spongepool.core.api.Payload;
-import io.spongepool.core.common.MetadataBudget;
 import io.spongepool.core.common.NodeContext;
 import io.spongepool.core.common.RequestTable;
 import io.spongepool.core.common.WeightedDraw;
@@ -113,7 +112,6 @@ public final class CleanCopyTable {
                 .groupIds
                 .add(group.id());
         chunk.getFile().getSession().chargeCleanCopy(replacedTier, chunk.getLength());
-        chunk.getFile().chargeMetadata(MetadataBudget.CHUNK_BYTES / 2);
         unansweredPuts.add(copy);
         long startRunningNanos = context.getRunningNanos();
         holders.sendRequest(
