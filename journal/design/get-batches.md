@@ -41,6 +41,24 @@ The first version shared the wake-up among puts too. That saved holders 0 to 16%
 
 The last four were not timed by themselves afterwards.
 
+## On 50 machines
+
+One run of `quarter-peak-50` for each build, at the same time on interleaved machines. The builds after b2804940 have other work too, and lack the first two of the smaller changes.
+Costs are the node's, in samples of 3 s in which the host withheld under 0.5 cores, and in brackets over one core.
+
+| | b2804940 | With batches of gets (75841f93) | And batches of puts to congested holders |
+|---|---|---|---|
+| Slowest 1%, s | 306 | 320, with one owner that lost 2.4 cores | 287 |
+| An owner's merge | 2.88 (4.45) | 2.82 (4.58) | 2.72 (3.95) |
+| An owner's unthrottled write | 4.68 (6.62) | 4.68 (6.28) | 4.55 (5.37) |
+| Lenders, for each spilled GiB | 8.9 | 8.3 | 7.3 |
+
+Two more builds without the batches of puts cost lenders 7.7, and took 284 and 285 s. So those batches save lenders about 0.4, and the times do not separate the builds.
+They join a put to a congested holder's batch, and size a slow owner's batch by its window. In the simulator, a holder then gets 1.7 puts at a time instead of 1.06; the slowest tasks
+took 67.1 and 70.3 s against 67.5 and 69.1.
+
+**The merge gained 2 to 6%, not a quarter.** Those owners have memory for three chunks of each run, so by the budget's formula the rule of four chunks started every get at once.
+
 ## Built and dropped
 
 | Option | Measured | Why not |

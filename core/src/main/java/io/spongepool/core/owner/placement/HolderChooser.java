@@ -78,14 +78,13 @@ final class HolderChooser {
         return holder;
     }
 
-    /** Only a put that waits for no disk joins a batch, because there the CPU time is the cost. See {@link PutBatches}. */
+    /** Only a put to memory joins a batch. An open window means that it waits for no disk. See {@link PutBatches}. */
     private @Nullable RemoteHolder findOpenBatch(List<RemoteHolder> holders, Request request) {
         for (RemoteHolder holder : holders) {
             Integer batchBytes = batchBytesByHolder.get(holder);
             if (batchBytes != null
                     && batchBytes + request.slotBytes() <= maxBatchBytes
-                    && request.fitsMemoryOf(holder)
-                    && !holder.isCongested()) {
+                    && request.fitsMemoryOf(holder)) {
                 return holder;
             }
         }

@@ -14,7 +14,7 @@ public final class StripeWindow {
     /** More would only queue for the link, and take the staging in which many open files grow to full stripes. */
     private static final long MAX_LINK_NANOS = 50 * Durations.MILLISECOND;
 
-    /** A batch of stripes has at most the bytes that leave in this time. */
+    /** A batch of stripes has at most the bytes that the link takes in this time. */
     static final long BATCH_NANOS = 30 * Durations.MILLISECOND;
     /** One batch is encoded, one is sent, and one waits for its slowest holder. Staging holds a fourth. */
     private static final int BATCHES_IN_FLIGHT = 3;
@@ -56,7 +56,12 @@ public final class StripeWindow {
         long stripeBytes = (long) stripeWidth * settings.getChunkBytes();
         long maxBytes = Math.min(
                 (long) stripeWidth * PutBatches.MAX_BYTES, settings.getStagingBytes() / (BATCHES_IN_FLIGHT + 1));
-        long stripeCount = Math.min(maxBytes, Durations.getBytesIn(BATCH_NANOS, bytesPerSecond)) / stripeBytes;
+        // An owner that is slower than its link may lack CPU time, so its batches fill the window.
+        long slowBytes = Math.min(
+                Durations.getBytesIn(BATCH_NANOS, settings.getLinkBytesPerSecond()),
+                Durations.getBytesIn(TARGET_LATENCY_NANOS / BATCHES_IN_FLIGHT, bytesPerSecond));
+        long bytes = Math.max(slowBytes, Durations.getBytesIn(BATCH_NANOS, bytesPerSecond));
+        long stripeCount = Math.min(maxBytes, bytes) / stripeBytes;
         return stripeCount < 2 ? 0 : stripeCount * stripeBytes;
     }
 
