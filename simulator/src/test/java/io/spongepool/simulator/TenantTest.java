@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.api.TenantPolicy;
+import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.message.PeerMessage;
 import io.spongepool.core.message.TenantUsage;
 import io.spongepool.protocol.TierBytes;
@@ -234,6 +235,27 @@ class TenantTest {
         cluster.queue.runFor(15 * SECOND);
         cluster.nodes.get(11).kill();
         cluster.nodes.get(11).start();
+        Writer second = cluster.startWriter(1, "team", 200 * MEBIBYTE);
+        cluster.waitForWriters();
+        assertThat(second.writtenBytes).isCloseTo(100 * MEBIBYTE, withinPercentage(10));
+    }
+
+    @Test
+    void countsNodeOnceAfterItsAddressHasChanged() {
+        TenantCluster cluster =
+                new TenantCluster(2, 10, LENDER_BYTES, Map.of("team", new TenantPolicy(1, NO_LIMIT, 200 * MEBIBYTE)));
+        cluster.startWriter(0, "team", 100 * MEBIBYTE);
+        cluster.waitForWriters();
+        cluster.queue.runFor(2 * SECOND);
+        SimulatedNode moved = cluster.nodes.get(0);
+        moved.kill();
+        cluster.network.nodes.remove("n0");
+        cluster.network.formerAddresses.add("n0");
+        moved.info = new NodeInfo("moved", "m0", "r0");
+        cluster.network.nodes.put("moved", moved);
+        moved.start();
+        cluster.queue.runFor(2 * SECOND);
+
         Writer second = cluster.startWriter(1, "team", 200 * MEBIBYTE);
         cluster.waitForWriters();
         assertThat(second.writtenBytes).isCloseTo(100 * MEBIBYTE, withinPercentage(10));

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A tracker's sums of the tenants' use. It grants nothing, so each tracker keeps its own, and a new one needs no history.
@@ -30,6 +31,7 @@ public final class TenantLedger {
 
     private static final class Reporter {
         List<TenantUsage> usages = List.of();
+        long nodeId;
         long poolBytes;
         long reportNanos;
     }
@@ -61,13 +63,21 @@ public final class TenantLedger {
 
     void onSummary(NodeSummary summary) {
         Reporter reporter = reporters.computeIfAbsent(summary.node().address(), unused -> new Reporter());
+        long nodeId = summary.load().ids().nodeId();
+        if (nodeId != reporter.nodeId && nodeId != 0) {
+            // The node may have returned under another address.
+            removeReporters(other -> other.nodeId == nodeId);
+        }
+        reporter.nodeId = nodeId;
         reporter.poolBytes = summary.getLendableBytes() + summary.storedBytes().localMemory();
+        reporter.reportNanos = context.getRunningNanos();
         replaceUsages(reporter, summary.inferDetails().tenants());
     }
 
     public void onReport(NodeInfo sender, PeerMessage.TenantReport report) {
         Reporter reporter = reporters.get(sender.address());
         if (reporter != null) {
+            reporter.reportNanos = context.getRunningNanos();
             replaceUsages(reporter, report.usages());
             if (report.usages().stream().anyMatch(usage -> usage.policy().hasLimit())) {
                 sendStates(sender.address(), reporter);
@@ -111,12 +121,23 @@ public final class TenantLedger {
     private void expireReporters(long nowNanos) {
         long lifetimeNanos = Math.max(
                 context.settings.getLeaseDuration().toNanos(), Tracker.getReportLifetimeNanos(context.settings));
+        removeReporters(reporter -> nowNanos - reporter.reportNanos > lifetimeNanos);
+        for (Reporter reporter : reporters.values()) {
+            if (!isReporting(reporter) && countDemand(reporter.usages) > 0) {
+                replaceUsages(
+                        reporter,
+                        reporter.usages.stream().map(TenantUsage::withoutDemand).toList());
+            }
+        }
+    }
+
+    private void removeReporters(Predicate<Reporter> predicate) {
         reporters.values().removeIf(reporter -> {
-            boolean expired = nowNanos - reporter.reportNanos > lifetimeNanos;
-            if (expired) {
+            boolean removed = predicate.test(reporter);
+            if (removed) {
                 replaceUsages(reporter, List.of());
             }
-            return expired;
+            return removed;
         });
     }
 
@@ -146,7 +167,6 @@ public final class TenantLedger {
         reporter.usages.forEach(usage -> addUsage(usage, -1));
         demandingCount += countDemand(usages) - countDemand(reporter.usages);
         reporter.usages = usages;
-        reporter.reportNanos = context.getRunningNanos();
     }
 
     private static int countDemand(List<TenantUsage> usages) {

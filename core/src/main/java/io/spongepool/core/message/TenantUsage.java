@@ -23,4 +23,8 @@ public record TenantUsage(
         long demandBytes) {
     /** The most tenants in a node's report. The smallest ones are omitted. */
     public static final int MAX_COUNT = 128;
+
+    public TenantUsage withoutDemand() {
+        return new TenantUsage(name, policy, sessionCount, storedBytes, memoryBytes, totalBytes, 0);
+    }
 }

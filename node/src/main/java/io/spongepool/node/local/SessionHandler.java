@@ -23,6 +23,7 @@ import io.spongepool.protocol.WaitReport;
 import io.spongepool.protocol.WaitTimes;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -55,7 +56,7 @@ final class SessionHandler {
         this.connection = connection;
     }
 
-    /** Serves OPEN_SESSION and ATTACH_SESSION. The service answers both at once, before a pipelined request arrives. */
+    /** Serves OPEN_SESSION and ATTACH_SESSION. The service applies both at once, before a pipelined request arrives. */
     void attachSession(FrameHeader request, SessionRequest identity, int version) {
         if (sessionId != null) {
             replies.sendError(request, ErrorCode.INVALID_REQUEST, "The connection already has session " + sessionId);
@@ -73,7 +74,7 @@ final class SessionHandler {
         }
         Callback<SessionStatus> callback = createCallback(request, status -> {
             sessionId = identity.id();
-            tenants.trackSession(sessionId, requester, identity.processId());
+            CompletableFuture<?> tenantKnown = tenants.trackSession(sessionId, requester, identity.processId());
             reportsWaits = version >= ProtocolVersion.WAITS_VERSION;
             if (reportsWaits && request.type() == MessageType.OPEN_SESSION) {
                 // The node's own estimate would count until the client's first report.
@@ -85,7 +86,11 @@ final class SessionHandler {
                 previous.sessionId = null;
                 previous.connection.closeLater(null);
             }
-            sendStatus(request, status);
+            if (tenantKnown.isDone() || request.type() == MessageType.ATTACH_SESSION) {
+                sendStatus(request, status);
+            } else {
+                var unused = tenantKnown.whenCompleteAsync((result, error) -> sendStatus(request, status), core);
+            }
         });
         SessionDescriptor.Token token = new SessionDescriptor.Token(identity.tokenHigh(), identity.tokenLow());
         if (request.type() == MessageType.ATTACH_SESSION) {

@@ -39,6 +39,9 @@ public final class TenantResolver implements TenantService {
     private static final int MAX_ANCESTOR_COUNT = 256;
     private static final long WRITE_TIMEOUT_SECONDS = 2;
 
+    /** Below the 5 s for which a client waits for its session. */
+    private static final long RESOLUTION_TIMEOUT_SECONDS = 2;
+
     /** Indexes in the result of {@link ProcfsProcessMonitor#readStatFields}. */
     private static final int PARENT_INDEX = 1;
 
@@ -50,6 +53,7 @@ public final class TenantResolver implements TenantService {
     private final Executor executor = ThreadPools.createPool("spongepool-tenants", 1);
     private final ProcfsProcessMonitor monitor = new ProcfsProcessMonitor();
     private final TenantRules rules;
+    private final boolean limited;
     private final PodTable pods;
     private final AssignmentFile file;
     private final BiConsumer<SessionId, String> listener;
@@ -62,24 +66,30 @@ public final class TenantResolver implements TenantService {
     public TenantResolver(NodeConfig config, BiConsumer<SessionId, String> listener) {
         this.listener = listener;
         rules = config.getTenantRules();
+        limited = config.hasTenantLimits();
         pods = new PodTable(config.get(Settings.TENANTS_POD_LOG_DIRECTORY));
         file = new AssignmentFile(config.get(Settings.MEMORY_DIRECTORY));
         file.readAssignments().forEach(assignment -> assignments.put(assignment.processId(), assignment));
     }
 
     @Override
-    public void trackSession(SessionId id, Requester client, int jobProcessId) {
-        executor.execute(() -> {
-            long processId = jobProcessId > 0 && client.administrator() && sharesPidNamespace(client)
-                    ? jobProcessId
-                    : client.processId();
-            if (processId != 0) {
-                processIdsBySession.put(id, processId);
-                findAssignedTenant(processId)
-                        .or(() -> findPodTenant(processId))
-                        .ifPresent(tenant -> listener.accept(id, tenant));
-            }
-        });
+    public CompletableFuture<?> trackSession(SessionId id, Requester client, int jobProcessId) {
+        CompletableFuture<Void> resolved = CompletableFuture.runAsync(
+                () -> {
+                    long processId = jobProcessId > 0 && client.administrator() && sharesPidNamespace(client)
+                            ? jobProcessId
+                            : client.processId();
+                    if (processId != 0) {
+                        processIdsBySession.put(id, processId);
+                        findAssignedTenant(processId)
+                                .or(() -> findPodTenant(processId))
+                                .ifPresent(tenant -> listener.accept(id, tenant));
+                    }
+                },
+                executor);
+        return limited
+                ? resolved.copy().completeOnTimeout(null, RESOLUTION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                : CompletableFuture.completedFuture(null);
     }
 
     public void forgetSession(SessionId id) {

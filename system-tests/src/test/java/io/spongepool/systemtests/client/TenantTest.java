@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spongepool.client.SpillSession;
 import io.spongepool.node.admin.StatusReport;
 import io.spongepool.node.admin.TenantRow;
 import io.spongepool.node.cluster.ClusterBuilder;
@@ -144,6 +145,22 @@ class TenantTest {
         assertThat(readLine(shell)).isEqualTo("8");
         waitForSessionTenants(tenant, "team:moved", "team:shell");
         List.of(other, claimant, shell).forEach(TenantTest::finishTask);
+    }
+
+    @Test
+    void appliesNoLimitOfUserToFirstBytesOfAssignedProcess() throws IOException {
+        startCluster(configureCluster().nodeCount(1).enableShortCircuit().setting("tenants.total-limits", "user:*=0"));
+        assertThat(readLine(startTask(FIRST_USER_ID, 0, "8"))).startsWith("0 ").contains("would exceed its limit");
+        runCli(
+                "assign-tenant",
+                "team:test",
+                Long.toString(ProcessHandle.current().pid()));
+
+        for (int seed = 0; seed < 200; seed++) {
+            try (SpillSession session = SpillSession.open(cluster.getNode(0).getSocket(), "short")) {
+                TestFiles.verifyFile(TestFiles.writeFile(session, seed, 100), seed, 100);
+            }
+        }
     }
 
     /** The node's cgroup namespace makes the test's cgroup the root, below which the test acts as the kubelet. */
