@@ -19,7 +19,7 @@ final class MergeTask {
     private static final boolean READ_ONCE = Boolean.getBoolean("spongepool.read-once");
 
     /** The tasks belong to this many tenants in turn. */
-    private static final int TENANT_COUNT = Integer.getInteger("spongepool.tenants", 1);
+    static final String TENANT_COUNT_PROPERTY = "spongepool.tenants";
 
     private static final class Run {
         final int fileId;
@@ -61,8 +61,9 @@ final class MergeTask {
     void start(long processId, Runnable onExit) {
         startNanos = queue.getNanos();
         SimulatedClient client = new SimulatedClient(node, processId, MergeTask::rejectFailure);
-        if (TENANT_COUNT > 1) {
-            client.assignTenant("team:" + processId % TENANT_COUNT);
+        int tenantCount = Integer.getInteger(TENANT_COUNT_PROPERTY, 1);
+        if (tenantCount > 1) {
+            client.assignTenant("team:" + processId % tenantCount);
         }
         if (task.hinted()) {
             client.setExpectedBytes(task.bytes());

@@ -135,6 +135,19 @@ class TenantTest {
         assertThat(getMemoryPercent(cluster, second, 0)).isGreaterThan(60);
     }
 
+    @Test
+    void evictsNoTaskDuringItsTurnAtPeak() {
+        ScaleScenario scenario = ScaleScenarios.create("peak-4tb", 15).withHints();
+        String figure = "disk reads per spilled byte";
+        double singleTenantReads = ScaleSimulation.run(scenario, 1).get(figure);
+        System.setProperty(MergeTask.TENANT_COUNT_PROPERTY, "30");
+        try {
+            assertThat(ScaleSimulation.run(scenario, 1).get(figure)).isLessThan(singleTenantReads + 0.08);
+        } finally {
+            System.clearProperty(MergeTask.TENANT_COUNT_PROPERTY);
+        }
+    }
+
     /** All 300 tasks start at the same moment, so no node knows of the others. */
     @Test
     void keepsMemoryLimitOn500Nodes() {

@@ -49,6 +49,7 @@ public final class TenantLedger {
     private final Map<String, Sum> sums = new LinkedHashMap<>();
     private Map<String, Long> shares = Map.of();
     private int demandingCount;
+    private int ownerCount;
     private long lastShareNanos = Durations.NEVER;
     private long lastRepeatNanos = Durations.NEVER;
 
@@ -165,6 +166,7 @@ public final class TenantLedger {
     private void replaceUsages(Reporter reporter, List<TenantUsage> usages) {
         usages.forEach(usage -> addUsage(usage, 1).policy = usage.policy());
         reporter.usages.forEach(usage -> addUsage(usage, -1));
+        ownerCount += (usages.isEmpty() ? 0 : 1) - (reporter.usages.isEmpty() ? 0 : 1);
         demandingCount += countDemand(usages) - countDemand(reporter.usages);
         reporter.usages = usages;
     }
@@ -195,8 +197,6 @@ public final class TenantLedger {
                     sum.totalBytes - usage.totalBytes(),
                     shares.getOrDefault(usage.name(), Long.MAX_VALUE)));
         }
-        context.environment
-                .network()
-                .send(address, new PeerMessage.TenantStates(reporters.size(), demandingCount, states));
+        context.environment.network().send(address, new PeerMessage.TenantStates(reporters.size(), ownerCount, states));
     }
 }

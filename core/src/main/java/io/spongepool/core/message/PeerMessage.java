@@ -249,10 +249,10 @@ public sealed interface PeerMessage {
     record TenantReport(List<TenantUsage> usages) implements PeerMessage {}
 
     /**
-     * The receiver's tenants, as a tracker of {@code memberCount} nodes sees them, of which {@code demandingCount} have a session
-     * that lacks memory. It is also sent while a tenant exceeds its share.
+     * The receiver's tenants, as a tracker of {@code memberCount} nodes sees them, of which {@code ownerCount} have a session.
+     * It is also sent while a tenant exceeds its share.
      */
-    record TenantStates(int memberCount, int demandingCount, List<TenantState> states) implements PeerMessage {}
+    record TenantStates(int memberCount, int ownerCount, List<TenantState> states) implements PeerMessage {}
 
     /** Has a holder evict copies from its memory. It has no answer; the next renewal shows the result. */
     record ReleaseCopies(long ownerId, List<Long> sequences) implements PeerMessage {}

@@ -44,7 +44,7 @@ public final class TenantController {
     /** All trackers send their shares at about the same time, and know of a release only after its report. */
     private static final long RELEASE_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
 
-    /** With fewer nodes that lack memory, few tasks wait for the end of a turn. */
+    /** With sessions on fewer nodes, few tasks wait for the end of a turn. */
     private static final int MIN_PEAK_NODE_COUNT = 4;
 
     private final NodeContext context;
@@ -58,8 +58,9 @@ public final class TenantController {
     private long lastReportNanos = Durations.NEVER;
     private long lastReleaseNanos = Durations.NEVER;
     private long stateNanos = Durations.NEVER;
-    private long lastPeakNanos = Durations.NEVER;
+    private long lastRankingNanos = Durations.NEVER;
     private int stateMemberCount;
+    private int stateOwnerCount;
     private boolean checkScheduled;
 
     public TenantController(
@@ -103,6 +104,10 @@ public final class TenantController {
 
     public void onTick() {
         activities.updateSessions(sessions.getSessions());
+        if (!sessions.getSessions().isEmpty()
+                && workingSet.getMembers().stream().anyMatch(TenantController::ranksLargeSessions)) {
+            lastRankingNanos = context.getNanos();
+        }
         releaser.updateTenants(tenants.getTenants());
         if (context.getNanos() - stateNanos > STATE_LIFETIME_NANOS) {
             tenants.getTenants().forEach(tenant -> tenant.setState(null));
@@ -128,10 +133,7 @@ public final class TenantController {
         }
         stateNanos = context.getNanos();
         stateMemberCount = message.memberCount();
-        if (message.demandingCount() >= MIN_PEAK_NODE_COUNT
-                && workingSet.getMembers().stream().anyMatch(TenantController::ranksLargeSessions)) {
-            lastPeakNanos = context.getNanos();
-        }
+        stateOwnerCount = message.ownerCount();
         Map<String, TenantState> states = new HashMap<>();
         message.states().forEach(state -> states.put(state.name(), state));
         tenants.getTenants().forEach(tenant -> tenant.setState(states.get(tenant.getName())));
@@ -171,7 +173,8 @@ public final class TenantController {
 
     /** At a peak, tasks take turns with the disks and the memory. Evicting an active one would delay all that follow. */
     private boolean tryExemptSession(Session session) {
-        return context.getNanos() - lastPeakNanos
+        return stateOwnerCount >= MIN_PEAK_NODE_COUNT
+                && context.getNanos() - lastRankingNanos
                         <= context.settings.getBackingTime().toNanos()
                 && activities.tryContinueTurn(session);
     }

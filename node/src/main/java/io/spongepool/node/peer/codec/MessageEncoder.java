@@ -93,7 +93,7 @@ final class MessageEncoder {
             writeList(report.usages(), this::writeTenantUsage);
             return FrameType.TENANT_REPORT;
         } else if (message instanceof PeerMessage.TenantStates states) {
-            output.writeInt(states.memberCount()).writeInt(states.demandingCount());
+            output.writeInt(states.memberCount()).writeInt(states.ownerCount());
             writeList(states.states(), state -> {
                 writeString(state.name());
                 output.writeLong(state.otherMemoryBytes())
