@@ -11,7 +11,7 @@ together with the changes to the disks and merges of the same time.
 On real processes, `peak` with all changes of that time took 31.5, 30.8 and 37.9 s at c500e00d, against 35.2, 35.0 and 37.2 s at 5cb57710, in alternate runs on a machine that ran
 nothing else. The mean task took 21.4, 21.1 and 26.0 s against 23.0, 22.3 and 23.1 s. The host withheld 103 core-seconds in the slow run and at most 38 in the others. Three more runs
 of 60fad0c2, with 350 to 450 withheld, took 40.8 to 45.9 s; the old commit has no such runs. The new commit's testbed also has one flusher for each disk instead of two.
-In three of the four timelines, lenders' disks fall to 65 to 86% busy for a while from about 16 s, although tasks wait for their turn. The cause is unknown.
+In three of the four timelines, lenders' disks fall to 65 to 86% busy for a while from about 16 s, although tasks wait for their turn. That was [probably the testbed's](least-slack.md#idle-disks-that-were-the-testbeds).
 [On 50 machines](time-table-50-machines.md), the same changes were at first slower.
 
 At 014a0b8d, on such a machine; seconds of the slowest tasks in each run. The two commits alternated, except in `peak`.
@@ -45,6 +45,8 @@ of the mean task, and the bytes written for each byte. "Mixed" serves the smalle
 - The mixed order has most of the gain of largest first, for 3% of the mean instead of 30%.
 
 ## When a task is critical
+
+A [later rule](least-slack.md) has replaced this one, and the ranking from 85%.
 
 A task is critical when its merge, at the link's rate, takes at least 1/*c* of the time that the holders need for all announced writes. Each owner sends its
 remaining bytes, divided by the rate of its holders' disks, to those holders, and each holder reports the sum. The tracker could not serve: its figures are up to 10 s old.
