@@ -42,3 +42,26 @@ Without faults, `quarter-peak-50` takes 1.7 times its limit. That ratio would gi
   750 MiB/s meanwhile, and the lenders' disks stayed fully busy at 60 to 80% of their rate until 420 s. The pool never passed 79% of its limit, and half of it held clean copies.
   The probable first cause is that the lost clean copies and the repairs sent reads to disks; the counters do not separate the two.
 - **A rack without tasks is underused.** Before any fault, its disks were 35 to 55% busy while over half of the tasks waited for their turn. A stripe can put only one member there.
+
+## Second run: repairs that evict nothing
+
+**Question.** Holders took a repair's reads for a task's, and evicted those chunks. Do the merges keep their speed after the rack's loss without that, and with announced repairs?
+
+**Answer.** Partly: 416 s instead of 492 s, again with correct bytes. The lenders' disks recover, but the owners' do not, and the repair is as slow as before.
+
+The build is 75841f93 with those two changes, which are now b8dea412 and 6d9fad3b. It ran once, on other machines, whose hosts withheld 0.3 to 0.5 cores. The lender was destroyed at 67 s. Its repair took longer, so the rack was
+cut off at 143 s instead of 118 s. That and the other changes since b2804940 may account for part of the gain.
+
+| | First run | Second run |
+|---|---|---|
+| Slowest 1%; mean task, s | 492; 349 | **416**; 292 |
+| End of writing: half, 90%, last, s | 144, 338, 364 | 208, 265, 276 |
+| Length of the merge: half, 90%, longest, s | 155, 263, 286 | 129, 173, 233 |
+| Longest call, s | 6.0 | 4.9 |
+| No degraded stripe: after the machine's loss; after the rack's, s | 48; 192 | 69; 176 |
+| For each spilled byte: evicted; read from lenders' disks; from owners' | 0.27; 0.15; 0.21 | 0.14; 0.05; 0.20 |
+
+### What stands in the way
+
+- **Merges wait for their own disks.** From 255 to 375 s, these are 78 to 99% busy and read 11 to 14 MiB/s of their 37.5. The probable cause is that the rack took 22 GiB of clean copies with it, which were not made again.
+- **The repair stores 250 to 470 chunks a second** in the whole cluster, for 41,000 degraded stripes. The links are mostly idle meanwhile, and all disks are busy.

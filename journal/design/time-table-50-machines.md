@@ -617,3 +617,28 @@ The whole run:
 - **The median merge is 7 s longer than A's.** E rebuilds five times as much, evicts 0.19 bytes for each byte instead of 0.09, and reads more from disks. No machine failed, so the rebuilds
   are probably hedged reads. Their cause and their cost in seconds were not measured.
 - **The last task** was the second largest and the last to end its writes. The tail after the 90% mark was 31 s, and 7 s in the other run.
+
+## Seventh run: five builds side by side
+
+**Questions.** Is 75841f93 faster than b2804940? What do three candidates gain, each by itself on top of it: batched puts, merges that read the own disk beside the link, and an
+order of tasks by remaining time? Their gains depend on real links, kernels and withheld cores, which one machine does not show.
+
+**Answer.** Writing ends about 10 s sooner, and the lenders need 7 to 14% less CPU time. One run each does not separate the candidates. All five ran at the same time on interleaved groups of 50, and no task had an error or a mismatch.
+
+| | b2804940 | 75841f93 | Batched puts | Own disk | Order |
+|---|---|---|---|---|---|
+| Slowest 1%; mean task, s | 306; 204 | 320; 203 | 287; 194 | 284; 193 | 285; 197 |
+| End of writing: half, 90%, last, s | 141, 233, 255 | 187, 222, 247 | 161, 222, 230 | 153, 222, 229 | 166, 231, 236 |
+| End of the task: half, 90%, last, s | 214, 284, 317 | 249, 280, 398 | 204, 279, 293 | 197, 275, 294 | 244, 281, 297 |
+| Length of the merge: half, 90%, longest, s | 48, 66, 78 | 53, 73, 151 | 43, 66, 80 | 47, 65, 73 | 45, 71, 88 |
+| Longest call, ms | 1630 | 2458 | 2056 | 1450 | 2245 |
+| Disk bytes for each spilled byte: written, read | 1.03, 0.06 | 1.02, 0.07 | 1.02, 0.03 | 1.02, 0.05 | 1.04, 0.05 |
+| For each spilled byte: fetched, rebuilt | 0.913, 0.004 | 0.904, 0.002 | 0.897, 0.000 | 0.896, 0.000 | 0.905, 0.002 |
+| Nodes' core-seconds for each GiB: owners, lenders | 11.2, 8.9 | 11.5, 8.3 | 10.7, 7.3 | 10.4, 7.7 | 10.6, 7.7 |
+| Stolen cores: lenders, owners, slowest three | 0.49, 0.38, 1.00 | 0.41, 0.42, 1.22 | 0.36, 0.38, 0.82 | 0.46, 0.40, 1.02 | 0.32, 0.42, 0.30 |
+
+- **The slowest 1% follows the slowest machine.** With 75841f93, one owner lost 2.4 cores and ended 105 s after the others. The 90% mark is the steadier figure: 275 to 281 s, against 284 s.
+- **Batched puts** save about 0.4 core-seconds for each GiB on lenders, and nothing visible on owners.
+- **Reading the own disk** gave a median merge of 301 MiB/s on quiet machines, against 265 to 298 for the other builds. The fastest merge was no faster.
+- **The order** works as designed: the three largest tasks ended by 270 s, and tasks of 13 to 15 GiB wrote last. But writing ended 9 s later than in the other new builds, whose lenders kept 93 to 96% of their limit of
+  unwritten bytes near the end, against 86%. The 90% mark did not move.
