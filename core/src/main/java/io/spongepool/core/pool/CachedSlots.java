@@ -23,12 +23,12 @@ public final class CachedSlots {
     private static final int MAX_EVICTION_COUNT = 128;
 
     private static final int SLOTS_PER_CHECK = 512;
-    private static final long MIN_PASS_INTERVAL_NANOS = 2 * Durations.SECOND;
 
     private record Slot(int bytes, Runnable onEvicted) {}
 
     private final Scheduler scheduler;
     private final DiskStore disk;
+    private final long passIntervalNanos;
     private final ByteCounter usedBytes;
     /** Oldest first. Those are the most likely to be on disk already. */
     private final Map<Long, Slot> residentSlots = new LinkedHashMap<>();
@@ -45,7 +45,8 @@ public final class CachedSlots {
     private long paddingBytes;
     private boolean checking;
 
-    CachedSlots(Scheduler scheduler, DiskStore disk, String name) {
+    CachedSlots(Scheduler scheduler, DiskStore disk, long passIntervalNanos, String name) {
+        this.passIntervalNanos = passIntervalNanos;
         this.scheduler = scheduler;
         this.disk = disk;
         this.usedBytes = new ByteCounter(name);
@@ -108,7 +109,7 @@ public final class CachedSlots {
     }
 
     void onTick() {
-        if (uncheckedAddresses.isEmpty() && scheduler.getNanos() - lastPassNanos >= MIN_PASS_INTERVAL_NANOS) {
+        if (uncheckedAddresses.isEmpty() && scheduler.getNanos() - lastPassNanos >= passIntervalNanos) {
             lastPassNanos = scheduler.getNanos();
             uncheckedAddresses.addAll(residentSlots.keySet());
         }

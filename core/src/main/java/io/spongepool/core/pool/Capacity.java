@@ -21,6 +21,9 @@ public final class Capacity {
     private static final int SMALL_SPILL_RESERVE_DIVISOR = 32;
     private static final int CAP_RESERVE_DIVISOR = 8;
 
+    /** By default, a check of the pool's pages starts every 2 s. */
+    private static final int RESIDENCY_PASSES_PER_BACKING_TIME = 25;
+
     /** Tasks' files cannot leave a disk that fills up, so they get at most a tenth of its free space. */
     public static final int TASK_SPACE_DIVISOR = 10;
 
@@ -44,8 +47,9 @@ public final class Capacity {
     public Capacity(NodeContext context) {
         this.context = context;
         disk = context.environment.disk();
-        localMemory = new CachedSlots(context.environment.scheduler(), disk, "local memory");
-        lentMemory = new CachedSlots(context.environment.scheduler(), disk, "lent memory");
+        long passIntervalNanos = context.settings.getBackingTime().toNanos() / RESIDENCY_PASSES_PER_BACKING_TIME;
+        localMemory = new CachedSlots(context.environment.scheduler(), disk, passIntervalNanos, "local memory");
+        lentMemory = new CachedSlots(context.environment.scheduler(), disk, passIntervalNanos, "lent memory");
         reservedMemory = new ReservedMemory(context);
         budget = new ReleaseBudget(context.settings, disk);
         writeQueue = new WriteQueue(context.environment.scheduler(), disk, budget);

@@ -18,7 +18,7 @@ class CachedSlotsTest extends StoreTestBase {
         startStore(disk);
         store.setCacheLimits(Long.MAX_VALUE, 400 * MIB, 0);
         writeEvictedSlots(1000, 10).forEach(address -> readSlot(address, () -> {}));
-        CachedSlots slots = new CachedSlots(clock, store, "lent memory");
+        CachedSlots slots = new CachedSlots(clock, store, 0, "lent memory");
         List<Long> addresses = writeSlots(60, SLOT_BYTES, 2);
         for (long address : addresses) {
             slots.chargeBytes(SLOT_BYTES);
