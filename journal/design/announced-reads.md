@@ -117,6 +117,14 @@ The two lookaheads are now separate. Simulator, means of two seeds; seconds of t
 | | `evicted-peak`, 15 workers | `peak-4tb`, 15 workers | `short-quarter-peak`, 10 workers |
 |---|---|---|---|
 | Before | 29.8, 6.7, 0.052 | 35.3, 10.8, 0.196 | 70.3, 16.2, 0.040 |
-| These changes, with the growing windows below | 28.8, 6.3, 0.027 | 32.1, 7.9, 0.144 | 67.6, 14.0, 0.010 |
+| Both, with a check of the oldest slots at each tick and the growing windows below | 28.8, 6.3, 0.027 | 32.1, 7.9, 0.144 | 67.6, 14.0, 0.010 |
 
-Not kept: read-ahead windows that start at one slot and grow fourfold. They spare an isolated read its window, but an unannounced merge of 20 runs took 3.5% longer.
+`peak-4tb` has no eviction, so its gain is not that of the moves. In the other two, the gain is mostly that of the earlier check: without one they read 0.059 and 0.038, on a later commit.
+On real processes, lenders had read 244, 443 and 125 MiB in three runs, and read 38 MiB in one run of the last row. Merges had waited for holders' disks for 6 to 26% of all blocked time, and now for 3%.
+
+Two ways to spare a hedged rebuild's parity its read-ahead window were not kept. Few such rebuilds remain.
+
+| Attempt | Result |
+|---|---|
+| Windows start at one slot and grow fourfold | An unannounced merge of 20 runs took 3.5% longer |
+| The owner announces that one parity chunk | Beside a disk that stays 20 times slower, where the windows are useful, a merge just exceeded its test's bound of 2.5 times the normal time |

@@ -1,6 +1,6 @@
 # A merge reads from its own disk and its link together
 
-**Removed.** It gained 5% of a merge in the simulator, and nothing or less in four pairs of runs on a real kernel. Commit 4ef8bf27 has the code.
+It was built, removed, and [restored](#restored) after a measurement with enough memory. A merge that its link limits is 9% shorter.
 
 ## Problem
 
@@ -26,7 +26,7 @@ under 11%, because most merges of a peak meet a disk that still writes, and beca
 Alone, with a disk that has a fifth of the link's rate, a merge takes 0.87 to 0.88 of the link's time in every pass. The bound is 0.83. A reader of 100
 files, one after another, takes 0.93 instead of 1.04.
 
-## The design that was built
+## Design
 
 - The owner announces an extent as optional. The disk loads it only when it has no write and no other read, and no other job uses it.
 - The source is chosen when the fetch starts: the page cache if the chunk is loaded, and otherwise the copy. So a slow or busy disk delays nothing.
@@ -68,4 +68,54 @@ On [50 machines](time-table-50-machines.md#third-run-large-tasks-first-near-the-
 under 0.02 before. The optional loads were blamed for that and removed. **That guess was wrong**: the next run, without them, read 0.21. Their removal therefore rests only on
 the table above.
 
-The simulator missed those waits. A next attempt should be timed on real processes first, and only once a merge stays within its owner's memory.
+The simulator missed those waits.
+## Restored
+
+On [500 machines](time-table-500-machines.md) the last 64 s before the 90% mark were merges. Their owners received 267 to 284 MiB/s, which is nearly the link's rate, and their disks were idle for three quarters of the time.
+The runs above had owners with hardly any memory for loads. This scenario has the proportions of `quarter-peak`, at its rates:
+
+    extends = quarter-peak
+    nodes.owners.count = 1
+    nodes.owners.headroom = 1 GiB
+    nodes.lenders.count = 4
+    nodes.lenders.memory = 1 GiB
+    nodes.lenders.headroom = 512 MiB
+    nodes.lenders.disk-rate = 16 MiB/s
+    tasks.reducer.size = 3000 MiB
+    tasks.reducer.run-size = 20 MiB..44 MiB
+    tasks.reducer.scans = 3
+
+Real processes on five cores of a loaded machine, one run each. Each row adds to the one before.
+
+| | Seconds of the three scans | MiB read from the own disk |
+|---|---|---|
+| Without | 25.0 | 26 |
+| The loads, as they were | 22.6 | 593 |
+| Loaded chunks join the [prefetch](chunk-prefetch.md) | 22.7 | 577 |
+| So do the chunks in local memory | 22.4 | 601 |
+
+The disk then reads at 80% of its rate. The last two rows gain nothing that is measurable while the link is the bound. They spare each short read a disk thread and a decryption, for which merges
+on the 500 machines waited 6% of their time.
+
+Three alternating runs on 32 cores, with the four scenarios at once on eight cores each. The host withheld much CPU time, so the columns are ordered by that. Seconds of all scans:
+
+| | Without | With | Without | With | Without | With |
+|---|---|---|---|---|---|---|
+| Withheld core-seconds | 354 | 548 | 193 | 67 | 89 | 0 |
+| That scenario | 27.5 | 29.9 | 25.7 | 23.4 | 24.5 | 22.4 |
+| The same with links of 10 Gbit/s, where CPU time is the bound | 14.7 | 17.6 | 13.6 | 11.5 | 11.0 | 8.3 |
+| `rescans-from-disk` | 15.8 | 16.3 | 14.3 | 14.3 | 15.1 | 13.3 |
+| `full-size-rescans-from-disk` | 9.9 | 11.5 | 11.6 | 7.3 | 6.7 | 6.1 |
+
+Only the first scenario's gain exceeds what the withheld time explains. The others show no loss. In the simulator's `short-quarter-peak`, this and the
+[shorter interval of residency checks](discardable-pool.md#the-move-follows-the-confirmation) took the longest merges from 15.0 to 13.4 s, and the slowest tasks from 70.2 to 68.4 s; two seeds.
+The owners of `peak` have almost no memory for these loads.
+
+### On 50 machines
+
+One run of `quarter-peak-50` beside four other builds. The slowest 1% took 284 s and the longest merge 73 s, against 285 to 320 s and 78 to 151 s, which is within the noise of about 10 s. The own disks served 4% of
+the bytes instead of 1%, and a merge's reads were pending for 0.8 s of each second instead of 1.3 s.
+
+Only 7 of the 18 owners whose disks did not write for others read them at 18 to 30 MiB/s. The quiet ones of those merged at 302 to 320 MiB/s, where other builds had medians of 263 to 290.
+The others' counters fit the reserve for required loads: 5 to 7 MiB/s for the horizon of 25 s is nearly all of a budget of 170 MiB, while those loads took only about 50 MiB.
+The reserve now covers half of the horizon. In the simulator's `short-quarter-peak`, the own disks then serve 3.4% instead of 2.5%, and `peak-4tb` is no slower. That step has not run on real processes.

@@ -183,6 +183,18 @@ public final class ChunkFileStore implements DiskStore {
     }
 
     @Override
+    public boolean isPreloaded(long address) {
+        DiskAddress slot = DiskAddress.decode(address);
+        return context.preloader.isLoaded(context.getChunkFile(slot), slot.toRange());
+    }
+
+    @Override
+    public void cancelOptionalRead(long address) {
+        DiskAddress slot = DiskAddress.decode(address);
+        context.preloader.cancelOptionalSlot(context.getChunkFile(slot), slot.toRange());
+    }
+
+    @Override
     public void waitForAnnouncedLoad(long address, Runnable waiter) {
         DiskAddress slot = DiskAddress.decode(address);
         context.preloader.waitForLoad(context.getChunkFile(slot), slot.toRange(), waiter);

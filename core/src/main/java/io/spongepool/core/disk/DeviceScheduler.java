@@ -247,7 +247,7 @@ final class DeviceScheduler {
             directWriteDue = write instanceof WriteBackQueue.Candidate;
             return write;
         }
-        return context.readAhead.startEarlyTurn(this);
+        return context.preloader.startEarlyTurn(this);
     }
 
     /** Windows exist for reads that wait, so they go before announced slots, and alternate with the awaited ones. */

@@ -51,7 +51,8 @@ final class Preloader {
         LOADING
     }
 
-    private record ReaderKey(long readerId, DeviceScheduler device) {}
+    /** No read waits for the slots of an {@code optional} reader, which has another source. */
+    private record ReaderKey(long readerId, DeviceScheduler device, boolean optional) {}
 
     /** The slots of one reader on one device. */
     private static final class Reader {
@@ -99,6 +100,10 @@ final class Preloader {
             this.announcementNumber = announcementNumber;
             this.announcementNanos = announcementNanos;
         }
+
+        boolean isOptional() {
+            return reader.key.optional();
+        }
     }
 
     /** Loads a slot and the queued ones that follow it without a gap. */
@@ -110,7 +115,8 @@ final class Preloader {
 
         Extent(Slot first) {
             chunkFile = first.chunkFile;
-            kind = first.reader.rank > DiskStore.LOCAL_READER_RANK ? Kind.MERGE_READ : Kind.READ;
+            Kind requiredKind = first.reader.rank > DiskStore.LOCAL_READER_RANK ? Kind.MERGE_READ : Kind.READ;
+            kind = first.isOptional() ? Kind.EARLY_READ : requiredKind;
             nextOffset = first.range.offset();
         }
 
@@ -129,6 +135,7 @@ final class Preloader {
             for (Slot slot = findSlot(chunkFile, offset);
                     slot != null
                             && slot.state == State.QUEUED
+                            && slot.isOptional() == kind.isEarly()
                             && (slots.isEmpty() || slot.range.getEnd() - offset <= maxBytes);
                     slot = findSlot(chunkFile, nextOffset)) {
                 setState(slot, State.LOADING);
@@ -145,7 +152,10 @@ final class Preloader {
                 };
                 chunkFile.volume.loads.<Boolean>runCall(
                         callback -> chunkFile.volume.files.load(chunkFile.id, piece, callback),
-                        Callback.of(unused -> finishPiece.run(), failure -> finishPiece.run()));
+                        Callback.of(unused -> finishPiece.run(), failure -> {
+                            finishPiece.run();
+                            slots.forEach(slot -> cancelOptionalSlot(chunkFile, slot.range));
+                        }));
             }
             return piece.length();
         }
@@ -193,6 +203,7 @@ final class Preloader {
     /** A short slot that does not fit in the limit waits for room, and a long one is left to {@link ReadAhead}. */
     void addSlot(ChunkFile chunkFile, Range range, long readerId, long rank) {
         if (range.length() <= MAX_DEFERRED_SLOT_BYTES
+                && rank != DiskStore.OPTIONAL_READER_RANK
                 && (chargedBytes + range.length() > limitBytes || deferredSlots.hasReader(readerId))
                 && !chunkFile.pooledRanges.contains(range)
                 && !isAnnounced(chunkFile, range)) {
@@ -213,12 +224,17 @@ final class Preloader {
     }
 
     private void admitSlot(ChunkFile chunkFile, Range range, long readerId, long rank) {
+        boolean optional = rank == DiskStore.OPTIONAL_READER_RANK;
+        if (!optional) {
+            releaseIfOptionalAndQueued(chunkFile, range);
+        }
         if (findSlot(chunkFile, range.offset()) != null
                 || !chunkFile.located
                 || context.readAhead.hasWindow(chunkFile, range)) {
             return;
         }
-        Reader reader = readers.computeIfAbsent(new ReaderKey(readerId, chunkFile.volume.device), Reader::new);
+        Reader reader =
+                readers.computeIfAbsent(new ReaderKey(readerId, chunkFile.volume.device, optional), Reader::new);
         reader.rank = rank;
         reader.slotCount++;
         Slot slot = new Slot(chunkFile, range, reader, announcementCount, context.getNanos());
@@ -232,8 +248,14 @@ final class Preloader {
         return findSlot(chunkFile, range.offset()) != null;
     }
 
+    boolean isLoaded(ChunkFile chunkFile, Range range) {
+        Slot slot = findSlot(chunkFile, range.offset());
+        return slot != null && slot.state == State.CACHED;
+    }
+
     /** Runs {@code waiter} once the slot is not waiting for its load, which may be at once. */
     void waitForLoad(ChunkFile chunkFile, Range range, Runnable waiter) {
+        releaseIfOptionalAndQueued(chunkFile, range);
         Slot slot = findSlot(chunkFile, range.offset());
         if (slot == null || slot.state == State.CACHED) {
             waiter.run();
@@ -249,9 +271,14 @@ final class Preloader {
     /** Takes note that the kernel or the node has evicted a slot. */
     void onEviction(ChunkFile chunkFile, Range range) {
         Slot slot = findSlot(chunkFile, range.offset());
-        if (slot != null
-                && slot.state != State.LOADING
-                && !context.discardableCache.hasCopy(chunkFile.getAddress(range))) {
+        if (slot == null
+                || slot.state == State.LOADING
+                || context.discardableCache.hasCopy(chunkFile.getAddress(range))) {
+            return;
+        }
+        if (slot.isOptional()) {
+            releaseSlot(slot);
+        } else {
             queueSlot(slot);
         }
     }
@@ -271,18 +298,33 @@ final class Preloader {
         }
     }
 
+    /** Like {@link #finishSlot}, but a required slot stays. */
+    void cancelOptionalSlot(ChunkFile chunkFile, Range range) {
+        Slot slot = findSlot(chunkFile, range.offset());
+        if (slot != null && slot.isOptional()) {
+            releaseSlot(slot);
+        }
+    }
+
     boolean hasQueuedSlots(DeviceScheduler device) {
-        return findNextReader(device) != null;
+        return findNextReader(device, false) != null;
     }
 
     boolean hasAwaitedSlots(DeviceScheduler device) {
-        Reader reader = findNextReader(device);
+        Reader reader = findNextReader(device, false);
         return reader != null && !reader.awaitedSlots.isEmpty();
     }
 
     /** Requires {@link #hasQueuedSlots}. */
     Turn startTurn(DeviceScheduler device) {
-        return new Extent(requireNonNull(findNextReader(device)).getNextSlot());
+        return new Extent(requireNonNull(findNextReader(device, false)).getNextSlot());
+    }
+
+    /** Returns the next extent of optional slots, or else that of the {@link ReadAhead}, for a device that is idle. */
+    @Nullable
+    Turn startEarlyTurn(DeviceScheduler device) {
+        Reader reader = findNextReader(device, true);
+        return reader == null ? context.readAhead.startEarlyTurn(device) : new Extent(reader.getNextSlot());
     }
 
     void onTick() {
@@ -298,10 +340,11 @@ final class Preloader {
         List.copyOf(slotsByChunkFile.keySet()).forEach(this::checkResidency);
     }
 
-    private @Nullable Reader findNextReader(DeviceScheduler device) {
+    private @Nullable Reader findNextReader(DeviceScheduler device, boolean optional) {
         Reader best = null;
         for (Reader reader : readers.values()) {
             if (reader.key.device().equals(device)
+                    && reader.key.optional() == optional
                     && !reader.queuedSlots.isEmpty()
                     && (best == null || READER_ORDER.compare(reader, best) < 0)) {
                 best = reader;
@@ -354,6 +397,14 @@ final class Preloader {
             takeWaiters(slot).forEach(Runnable::run);
         } else if (!isAnnounced(slot.chunkFile, slot.range)) {
             releasePages(slot);
+        }
+    }
+
+    /** A busy device may never load an optional slot, so a read that needs the slot must not wait for that. */
+    private void releaseIfOptionalAndQueued(ChunkFile chunkFile, Range range) {
+        Slot slot = findSlot(chunkFile, range.offset());
+        if (slot != null && slot.isOptional() && slot.state == State.QUEUED) {
+            releaseSlot(slot);
         }
     }
 

@@ -17,6 +17,9 @@ public interface DiskStore extends ChunkStore {
     /** The rank of this node's own tasks in {@link #announceReads}. They share a disk equally, also with writes. */
     long LOCAL_READER_RANK = 0;
 
+    /** The rank of slots that have another source. They are loaded only while no other work or job needs their disk. */
+    long OPTIONAL_READER_RANK = -1;
+
     /** Receives the store's events on the core executor. */
     interface Listener {
         /** Reports that {@link #getUnwrittenBytes} has fallen by {@code bytes}. */
@@ -86,6 +89,12 @@ public interface DiskStore extends ChunkStore {
 
     /** Returns whether a slot was announced, and has not been read to its end since. */
     boolean isAnnounced(long address);
+
+    /** Returns whether a slot is announced and in the page cache. */
+    boolean isPreloaded(long address);
+
+    /** Withdraws the announcement of a slot, if it has {@link #OPTIONAL_READER_RANK}. */
+    void cancelOptionalRead(long address);
 
     /** Runs {@code waiter} once a read of the slot would not wait for its announced load, which may be at once. */
     void waitForAnnouncedLoad(long address, Runnable waiter);

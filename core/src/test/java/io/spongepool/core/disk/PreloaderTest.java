@@ -169,6 +169,55 @@ class PreloaderTest extends StoreTestBase {
         assertThat(store.getCommittedCacheBytes()).isZero();
     }
 
+    @Test
+    void loadsOptionalSlotsOnlyAfterRequiredReadsAndWrites() {
+        List<Long> optional = writeEvictedSlots(8, 1);
+        clock.runForMillis(11_000);
+        List<Long> required = writeEvictedSlots(8, 1);
+        writeSlots(300, MIB, 1);
+        store.setCacheLimits(0, 16 * MIB, 256 * MIB);
+
+        store.announceReads(optional, 1, DiskStore.OPTIONAL_READER_RANK);
+        store.announceReads(required, 1, DiskStore.LOCAL_READER_RANK);
+        clock.runForMillis(1000);
+        assertThat(required).allMatch(store::isPreloaded);
+        assertThat(optional).noneMatch(store::isPreloaded);
+
+        clock.runForMillis(10_000);
+        assertThat(optional).allMatch(store::isPreloaded);
+    }
+
+    @Test
+    void readsAnOptionalSlotWithoutWaitingForAnIdleDisk() {
+        List<Long> addresses = writeEvictedSlots(8, 1);
+        writeSlots(600, MIB, 1);
+        store.setCacheLimits(0, 16 * MIB, 256 * MIB);
+        store.announceReads(addresses, 1, DiskStore.OPTIONAL_READER_RANK);
+
+        readSlot(addresses.get(7), () -> {});
+        store.announceReads(addresses.subList(0, 1), 1, DiskStore.LOCAL_READER_RANK);
+        clock.runForMillis(1000);
+
+        assertThat(readCount).isOne();
+        assertThat(addresses.stream().filter(store::isPreloaded)).containsExactly(addresses.get(0));
+    }
+
+    @Test
+    void releasesOptionalSlotsThatAreCanceledOrEvicted() {
+        List<Long> addresses = writeEvictedSlots(3, 1);
+        store.announceReads(addresses.subList(0, 2), 1, DiskStore.OPTIONAL_READER_RANK);
+        store.announceReads(addresses.subList(2, 3), 1, DiskStore.LOCAL_READER_RANK);
+        clock.runForMillis(1000);
+
+        evictPages(addresses.get(0));
+        addresses.subList(1, 3).forEach(store::cancelOptionalRead);
+        clock.runForMillis(1000);
+
+        assertThat(addresses.stream().filter(store::isAnnounced)).containsExactly(addresses.get(2));
+        assertThat(store.getCommittedCacheBytes()).isEqualTo(MIB);
+        assertThat(disk.getTransferredBytes(false)).isEqualTo(3 * MIB);
+    }
+
     private static ScriptedFiles.Extent createReadExtent(long firstAddress, int slotCount) {
         DiskAddress first = DiskAddress.decode(firstAddress);
         return new ScriptedFiles.Extent(false, first.chunkFileId(), first.offset(), slotCount * MIB);

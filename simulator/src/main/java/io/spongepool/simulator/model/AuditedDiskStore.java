@@ -87,6 +87,16 @@ final class AuditedDiskStore implements DiskStore {
     }
 
     @Override
+    public boolean isPreloaded(long address) {
+        return store.isPreloaded(address);
+    }
+
+    @Override
+    public void cancelOptionalRead(long address) {
+        store.cancelOptionalRead(address);
+    }
+
+    @Override
     public void waitForAnnouncedLoad(long address, Runnable waiter) {
         store.waitForAnnouncedLoad(address, waiter);
     }

@@ -115,7 +115,7 @@ public final class CopyReader {
             return remote.holder();
         }
         CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(chunk);
-        return cleanCopy == null ? null : cleanCopy.holder();
+        return cleanCopy == null || isPreloaded(chunk) ? null : cleanCopy.holder();
     }
 
     long getLinkLimitBytes() {
@@ -167,9 +167,20 @@ public final class CopyReader {
         CleanCopyTable.Copy cleanCopy = cleanCopies.findReadableCopy(range.chunk());
         if (cleanCopy == null) {
             readCommittedCopy(range, tryCancel, callback);
-        } else {
-            new CleanCopyRead(range, cleanCopy, tryCancel, callback).start();
+            return;
         }
+        CleanCopyRead copyRead = new CleanCopyRead(range, cleanCopy, tryCancel, callback);
+        if (isPreloaded(range.chunk())) {
+            // The page cache has the chunk already, which saves the link its transfer.
+            readCommittedCopy(range, tryCancel, Callback.of(callback::onSuccess, failure -> copyRead.start()));
+        } else {
+            copyRead.start();
+        }
+    }
+
+    private boolean isPreloaded(Chunk chunk) {
+        return chunk.getLocation() instanceof Location.LocalDisk slot
+                && context.environment.disk().isPreloaded(slot.address());
     }
 
     private void readCommittedCopy(StoredRange range, BooleanSupplier tryCancel, Callback<Payload> callback) {

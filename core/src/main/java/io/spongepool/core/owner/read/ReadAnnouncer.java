@@ -26,6 +26,7 @@ public final class ReadAnnouncer {
     private final NodeContext context;
     private final long horizonNanos;
     private final AnnouncementBatcher batcher;
+    private final OptionalReadAnnouncer optionalReads;
 
     /** The two are separate, so that a shortage of this node's memory does not shorten the holders' lookahead. */
     private final ReadPredictor localPredictor;
@@ -44,6 +45,7 @@ public final class ReadAnnouncer {
                 rebuilder,
                 horizonNanos / BATCH_DIVISOR,
                 remotePredictor::getRemainingBytes);
+        optionalReads = new OptionalReadAnnouncer(context, cleanCopies, this::getRequiredLoadBytes);
         cleanCopies.setLossListener(chunk -> {
             localPredictor.repeatChunk(chunk);
             remotePredictor.repeatChunk(chunk);
@@ -52,6 +54,7 @@ public final class ReadAnnouncer {
 
     /** Call for each sequential read, before it is served. {@code mergeWidth} is the number of files read together. */
     void onRead(Cursor cursor, int mergeWidth) {
+        optionalReads.onRead(cursor, mergeWidth);
         localPredictor.onRead(cursor, mergeWidth);
         remotePredictor.onRead(cursor, mergeWidth);
         batcher.sendIfPending(cursor.file.findChunk(cursor.getNextOffset() - 1));
@@ -59,12 +62,14 @@ public final class ReadAnnouncer {
 
     /** Call before {@code range} is prefetched, since a disk guesses the reads that follow an unannounced one. */
     void onFetch(ChunkRange range, int mergeWidth) {
+        optionalReads.onFetch(range.chunk());
         localPredictor.onFetch(range, mergeWidth);
         remotePredictor.onFetch(range, mergeWidth);
         batcher.sendIfPending(range.chunk());
     }
 
     void forgetFile(OwnedFile file) {
+        optionalReads.forgetFile(file);
         localPredictor.forgetFile(file);
         remotePredictor.forgetFile(file);
     }
@@ -92,6 +97,16 @@ public final class ReadAnnouncer {
         return bytes.remoteMemory() + bytes.remoteDisk() == 0
                 ? limitBytes
                 : Math.min(limitBytes, getRemoteLimitBytes(session));
+    }
+
+    /**
+     * Returns the memory that optional loads leave to the required ones: what those need for half of the horizon at the link's
+     * rate, which is when a file's next chunks are announced.
+     */
+    private long getRequiredLoadBytes(Session session) {
+        TierBytes bytes = session.getBytesToRead();
+        long lookaheadBytes = Durations.getBytesIn(horizonNanos / 2, context.settings.getLinkBytesPerSecond());
+        return (long) (bytes.localDisk() * Math.min(1, (double) lookaheadBytes / (double) (bytes.getTotal() + 1)));
     }
 
     /** Returns what the link carries within the horizon, or 0 if all of {@code session} is in memory. */
