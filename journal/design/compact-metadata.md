@@ -9,7 +9,7 @@ The default heap of 2 GiB took 1.2 million small files or 1.3 TB, and then the n
 
 A program wrote a synthetic log, started the real core and log on it with a node's JVM options, and took each core task's thread CPU time. The network and the
 disks were stubs, so no holder answered. Files have 4 KiB and a mirror stripe, in four sessions. The 4 TiB are files of 1 GiB in stripes of 8+1, with eight tags for each chunk of the first TiB.
-Each figure is one run on three cores of a loaded AMD EPYC VM. On real processes, only the case ran: 100,000 files in a heap of 128 MiB.
+Each figure is one run on three cores of a loaded AMD EPYC VM. On real processes, 170,000 files in a heap of 128 MiB were charged 308 bytes each, and a tenth were read back after a kill of the owner and of a holder.
 
 | | Before: 1 million files | 4 million files | 4 TiB | 4 million held copies |
 |---|---|---|---|---|

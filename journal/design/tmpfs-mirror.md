@@ -88,15 +88,17 @@ The first version counted toward neither `disk.size` nor the release budget, and
 chunks take only its free room, and a log without room moves beside the socket. The mirror's thread writes back each 512 KiB of the log, and all beyond 8 MiB of dirty pages.
 If `disk.size` is full and the socket is on a tmpfs, the log can only stop or exceed the cap. It exceeds it, as in 0.2.1, until chunks are freed.
 
-Before those limits, `bench peak --set nodes.owners.count=5 --set nodes.lenders.count=3 --set stores=spongepool`, in alternating runs on three cores of a loaded machine.
+`bench peak --set nodes.owners.count=5 --set nodes.lenders.count=3 --set stores=spongepool`, in alternating runs on three cores of a loaded machine.
 Seeks and bytes are more reliable there than seconds. A first run with the mirror shared its cores with tests, and took 44.2 s with 2,466 and 1,768 seeks.
 
 | Disk mirror | Seconds | Owners' seeks | Lenders' seeks | Owners' GiB written |
 |---|---|---|---|---|
-| Off | 33.7, 31.6 | 1,363, 1,526 | 847, 690 | 1.73, 1.74 |
+| Off, before those limits | 33.7, 31.6 | 1,363, 1,526 | 847, 690 | 1.73, 1.74 |
 | On | 33.3 | 1,740 | 1,130 | 1.77 |
+| Off, at 9edfcb9f | 41.1, 33.9 | 1,776, 1,249 | 1,248, 1,107 | 1.78, 1.77 |
+| On | 40.0, 33.5 | 1,807, 1,315 | 1,621, 1,413 | 1.79, 1.78 |
 
-The copies of 0.2.1 nearly tripled the owners' seeks. Here lenders, which stage nothing, gain as many as owners, so the cause is the log's write-back: about 2.5 seeks a second on each disk.
+The copies of 0.2.1 nearly tripled the owners' seeks. Here lenders, which stage nothing, gain the most, so the cause is the log's write-back: about 3 seeks a second on a lender's disk.
 In `removal-of-both-tmpfs-loses-data`, a task with 36 MiB in staging that has been idle for 1 s survives. With 0.2.1 it did not, because that release copied 32 MiB/s.
 
 | Option | Why not |
