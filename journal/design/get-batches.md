@@ -13,7 +13,7 @@ on a 32-core VM that ran four such comparisons side by side. "Loaded" figures ar
 The messages did not change, so older nodes work on either side.
 
 1. `ChunkPrefetcher` groups its chunks by holder. A batch starts when it has 7 ms of the link, or when a reader has covered a third of the
-   distance to one of its chunks, or is within four chunks of it. Without the last rule, a simulated merge with three chunks of prefetch lost 2%.
+   distance to one of its chunks, or is within both four chunks and 200 ms of it. Without the last rule, a simulated merge with three chunks of prefetch lost 2%.
 2. `FetchWindow` admits a batch as a whole. Otherwise each reply would admit one get, and the batches would dissolve.
 3. The payload socket takes 4 MiB at once (`TCP_NOTSENT_LOWAT`), and wakes its reader when all announced replies are there (`SO_RCVLOWAT`).
    That threshold halves after a wait of 200 ms.
@@ -26,6 +26,8 @@ The messages did not change, so older nodes work on either side.
 | **All** | **2.47** (2.15 to 2.60) | 4,800 | **2.88** | 5,800 |
 
 An [earlier attempt](read-path.md) had only step 1, with chunks of 1 MiB on an unlimited link, and gained 4%.
+
+With chunks of 1 MiB and no limit on the link (loaded, four rounds, nine holders), a merge of 100 runs rose from 834 to 1,018 MiB/s, and cost 3.6 instead of 4.5 in all processes. A scan and a write were unchanged within the noise.
 
 The first version shared the wake-up among puts too. That saved holders 0 to 16%, but a writer fell from 239 to 213 MiB/s, because staging bounds its puts in flight. It was removed.
 
@@ -58,6 +60,8 @@ They join a put to a congested holder's batch, and size a slow owner's batch by 
 took 67.1 and 70.3 s against 67.5 and 69.1.
 
 **The merge gained 2 to 6%, not a quarter.** Those owners have memory for three chunks of each run, so by the budget's formula the rule of four chunks started every get at once.
+The 200 ms were added for that. In a simulated merge of 200 runs with such a budget, 8,000 gets were 7,836 batches before, and are under 4,000 now. With 48 holders that each pause for a tenth of
+the time, three merges took 21.1 s against 21.6 for pauses of 10 ms, 22.1 against 22.6 for 30 ms, and 24.1 against 23.6 for 80 ms. **That change has not run on separate machines.**
 
 ## Built and dropped
 

@@ -29,7 +29,19 @@ class GetBatchTest extends MergeTestBase {
     @ParameterizedTest
     @ValueSource(longs = {0, 500_000})
     void sendsTheGetsOfAHolderTogether(long pauseNanos) {
-        Merge merge = createWideMerge();
+        assertThat(countBatches(createWideMerge(RUN_COUNT, TOTAL_BYTES), pauseNanos))
+                .isBetween(1L, TOTAL_BYTES / CHUNK_BYTES / 4L);
+    }
+
+    /** As in the peak, the owner has memory for only three chunks of each run. */
+    @Test
+    void batchesTheGetsOfAShallowPrefetch() {
+        int totalBytes = 2000 * MIB;
+
+        assertThat(countBatches(createWideMerge(200, totalBytes), 0)).isBetween(1L, totalBytes / CHUNK_BYTES / 2L);
+    }
+
+    private long countBatches(Merge merge, long pauseNanos) {
         Map<Long, SimulatedNode> holdersByRequestId = new HashMap<>();
         network.interceptor = (receiver, message, delivery) -> {
             if (message instanceof PeerMessage.Get get) {
@@ -40,18 +52,17 @@ class GetBatchTest extends MergeTestBase {
 
         merge.start(REQUEST_BYTES, pauseNanos).awaitEnd();
 
+        assertThat(getAmplification()).isLessThan(1.01);
         // The gets of a batch have consecutive request ids.
-        long batchCount = holdersByRequestId.entrySet().stream()
+        return holdersByRequestId.entrySet().stream()
                 .filter(get -> !get.getValue().equals(holdersByRequestId.get(get.getKey() - 1)))
                 .count();
-        assertThat(batchCount).isBetween(1L, TOTAL_BYTES / CHUNK_BYTES / 4L);
-        assertThat(getAmplification()).isLessThan(1.01);
     }
 
     /** A round trip takes far longer than a request here, so a chunk that waited for its read would show. */
     @Test
     void startsIncompleteBatchesBeforeTheirChunksAreRead() {
-        Merge merge = createWideMerge();
+        Merge merge = createWideMerge(RUN_COUNT, TOTAL_BYTES);
         network.maxLatencyNanos = 10 * MILLISECOND;
         merge.start(REQUEST_BYTES, MILLISECOND);
         assertThat(queue.runUntil(() -> getMetric(Metric.READ_BYTES_TOTAL) >= TOTAL_BYTES / 2, 60 * SECOND))
@@ -62,7 +73,7 @@ class GetBatchTest extends MergeTestBase {
         assertThat(getMetric(Metric.READ_BYTES_TOTAL)).isEqualTo(TOTAL_BYTES);
     }
 
-    private Merge createWideMerge() {
+    private Merge createWideMerge(int runCount, int totalBytes) {
         NodeParameters settings = new NodeParameters(
                 List.of("n1"),
                 CHUNK_BYTES,
@@ -82,6 +93,6 @@ class GetBatchTest extends MergeTestBase {
         }
         nodes.forEach(SimulatedNode::start);
         queue.runFor(5 * SECOND);
-        return createMerge(RUN_COUNT, TOTAL_BYTES);
+        return createMerge(runCount, totalBytes);
     }
 }

@@ -56,9 +56,11 @@ final class ChunkPrefetcher {
 
     /**
      * A chunk waits for others of its holder until its reader has covered this fraction of the distance to it, or is within
-     * {@link #SUFFICIENT_SHARE_CHUNKS}.
+     * both {@link #SUFFICIENT_SHARE_CHUNKS} and, at the link's rate, {@link #MIN_LEAD_NANOS} of it.
      */
     private static final int BATCH_WAIT_DIVISOR = 3;
+
+    private static final long MIN_LEAD_NANOS = 200 * Durations.MILLISECOND;
 
     private record BatchKey(Session session, NodeInfo holder) {}
 
@@ -78,11 +80,11 @@ final class ChunkPrefetcher {
         /** Whether the chunk counts toward {@code arrivedBytes}. */
         boolean arrived;
 
-        Entry(Chunk chunk, long readOffset) {
+        Entry(Chunk chunk, long readOffset, long minLeadBytes) {
             this.chunk = chunk;
             this.dueOffset = Math.min(
                     readOffset + (chunk.getOffset() - readOffset) / BATCH_WAIT_DIVISOR,
-                    chunk.getOffset() - (long) SUFFICIENT_SHARE_CHUNKS * chunk.getLength());
+                    chunk.getOffset() - minLeadBytes);
         }
     }
 
@@ -139,6 +141,9 @@ final class ChunkPrefetcher {
         if (depthBytes < Math.max(shareBytes, MIN_DEPTH_CHUNKS * chunkBytes)) {
             return;
         }
+        long minLeadBytes = Math.min(
+                SUFFICIENT_SHARE_CHUNKS * chunkBytes,
+                Durations.getBytesIn(MIN_LEAD_NANOS, context.settings.getLinkBytesPerSecond()) / fileCount);
         FileState state = files.computeIfAbsent(file, unused -> new FileState());
         long startOffset = Math.max(state.endOffset, Math.max(cursor.getNextOffset(), cursor.prefetchOffset));
         long endOffset = Math.min(file.getLength(), cursor.getNextOffset() + depthBytes);
@@ -150,7 +155,7 @@ final class ChunkPrefetcher {
             NodeInfo holder = chunk.getOffset() == offset ? decoder.findHolder(chunk) : null;
             if (holder != null) {
                 fetchListener.accept(chunk);
-                addEntry(state, new Entry(chunk, cursor.getNextOffset()), holder);
+                addEntry(state, new Entry(chunk, cursor.getNextOffset(), minLeadBytes), holder);
             }
         }
     }
