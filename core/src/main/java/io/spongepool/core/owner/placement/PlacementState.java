@@ -102,11 +102,6 @@ public final class PlacementState {
                 session.isWithinQuota(
                         context.settings,
                         2L * slotBytes + session.getFlushingBytes().get()));
-        boolean cleanCopyPossible = !(hasMemory && memoryLasts) && cleanCopies.canCopy(chunk);
-        session.setShortOfMemory(!hasMemory
-                && !offer.hasMemory()
-                && !cleanCopyPossible
-                && session.isWithinQuota(context.settings, 2L * slotBytes));
 
         Action action = PlacementPlanner.planNextChunks(new PlacementPlanner.Snapshot(
                 new PlacementPlanner.Path(
@@ -117,12 +112,18 @@ public final class PlacementState {
                         offer.congested(),
                         window.getBytesPerSecond()),
                 offer.width(),
-                cleanCopyPossible,
+                !(hasMemory && memoryLasts) && cleanCopies.canCopy(chunk),
                 context.settings.getLinkBytesPerSecond(),
                 Math.max(1, offer.diskBytesPerSecond()),
                 session.getBytesToRead(),
                 session.getStagedBytes().get() > ledger.getStagingShareBytes() / 2,
                 context.settings.isTierOrderStrict()));
+        if (action != Action.WAIT) {
+            session.setShortOfMemory(!hasMemory
+                    && !offer.hasMemory()
+                    && action != Action.LOCAL_WITH_CLEAN_COPY
+                    && session.isWithinQuota(context.settings, 2L * slotBytes));
+        }
         return new Decision(action, offer.width(), hasMemory && action != Action.LOCAL_WITH_CLEAN_COPY);
     }
 
