@@ -29,6 +29,9 @@ An [earlier attempt](read-path.md) had only step 1, with chunks of 1 MiB on an u
 
 With chunks of 1 MiB and no limit on the link (loaded, four rounds, nine holders), a merge of 100 runs rose from 834 to 1,018 MiB/s, and cost 3.6 instead of 4.5 in all processes. A scan and a write were unchanged within the noise.
 
+**A merge of 500 runs of 2 MiB in calls of 4 KiB may have lost a tenth**: 318 (303 to 373) against 362 (358 to 382) MiB/s, and 376 against 411 in another series (loaded). A build with only the
+batches had 332 (280 to 407). The thread that serves the task woke a third more often. The cause is unknown.
+
 The first version shared the wake-up among puts too. That saved holders 0 to 16%, but a writer fell from 239 to 213 MiB/s, because staging bounds its puts in flight. It was removed.
 
 ## Smaller changes
@@ -81,6 +84,9 @@ and 8 MiB gave 227, 212 and 269 (quiet). b2804940 gave 227, 194 and 248. Beside 
 
 The targets of 3 core-seconds for a write and a read together, and of 3 and 5 GiB/s for one task, are still missed. In an owner's merge, copies, the cipher and the
 socket are about a third of the profile. `madvise` and page faults are a seventh, Java code is 40%, and no method of it has over 3%.
+
+With the benchmark's present 8 MiB of client buffers, `wide-merge` took 46 s for 2,000 runs at b2804940 and 50 s afterwards, against 4 to 6 s for 1,000 (loaded, one run each). The probable cause is
+that over 1,792 streams cannot each keep a page, which also turns off the client's unmapped segments. That was not fixed.
 
 Beside busy loops, no thread is saturated, but each waits for a core twice as long as it runs. A thread that is preempted while it runs the core executor stops all others;
 by the threads' shares, that executor is then occupied for about 60% of the time. Serving the rest of a prefetched chunk from the client's event loop would take about a third of
