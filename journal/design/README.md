@@ -41,7 +41,9 @@ Each file has one problem, the options that were tried with their figures, and t
 - [Owners that are short of cores](slow-owners.md)
 - [Racks as failure domains](rack-failure-domains.md)
 - [A lost machine and a lost rack at the peak, on 48 machines](rack-loss-on-48-machines.md)
-- [Drains and faults at the peak](drains-at-the-peak.md)
+- [Drains at the peak](drains-at-the-peak.md)
+- [Repair at the peak](repair-at-the-peak.md)
+- [Faults at the peak, against their targets](faults-at-the-peak.md)
 - [Serving tasks in an order](task-order.md)
 - [First experiments on the order of tasks and of write-back](schedule-experiments.md)
 - [The end of a peak: the order of tasks, and the unwritten bytes](end-of-peak.md)
@@ -68,7 +70,7 @@ Each file has one problem, the options that were tried with their figures, and t
 - [Thousands of open files](many-open-files.md)
 - [Freeing bytes as they are read](read-once.md)
 - [Repair while reads saturate the link](read-repair.md)
-- [Reading around a slow disk](slow-holders.md)
+- [Reading around slow holders](slow-holders.md)
 
 ## The data path
 

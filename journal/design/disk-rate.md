@@ -96,5 +96,5 @@ Continuing a file for up to four turns slowed three simulated tasks on nine lend
 Stopping it while any slot is awaited gave 4.53. Removing it was wrong too: a reclaim of 48 GiB beside 64 readers, which had taken 10 to 15 s in eight seeds, then took 87, 32 and 31 s
 in three of them. A file is now continued only in a backlog of over 16 turns. That gives 4.53 with the later changes, and seven reclaims of 10 to 13 s and one of 32 s.
 
-Open: why that reclaim depends on the order of earlier writes. Its test has one seed, and in about half of the others the burst is below the test's precondition. The test of
+That reclaim depended on the order of earlier writes through [a bug in the choice of tails](reclaim-on-busy-disks.md#rewrites-of-empty-tails). Its test has one seed, and in about half of the others the burst is below the test's precondition. The test of
 the three tasks requires 4.5, which is within the spread of the seeds.

@@ -84,6 +84,13 @@ In the simulator (`BusyDiskReclaimTest`), four lenders with 5.3 GiB unwritten ea
 - After a restart all slots are unconfirmed, and the rewrite began with those that were already on disk: 137 s. With only the cached ones, 24 s.
 - The owners skipped the tails that the lender was rewriting, so the last 92 MiB took 25 s beside 64 readers.
 
+## Rewrites of empty tails
+
+Beside 64 readers, a reclaim took 10 to 14 s in nine of twelve seeds, and 19, 32 and 35 s in the others. A trace showed the last 28 MiB waiting for throttled write-back,
+while no owner was asked to move them. The owners had emptied the tails that were being rewritten, but those still counted against the excess until their direct
+writes had left the device. So the excess seemed covered. Such tails no longer count, and the three seeds take 13, 15 and 13 s.
+The run of 87 s in [another variant](disk-rate.md) was not repeated; it fits a last tail behind the first write-back, which takes a minute there.
+
 ## The rate estimate
 
 The budget counts half of the idle rate from the start of another job until the next sample. In the simulator on 50 workers, `peak`
