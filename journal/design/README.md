@@ -47,6 +47,7 @@ Each file has one problem, the options that were tried with their figures, and t
 - [Serving tasks in an order](task-order.md)
 - [First experiments on the order of tasks and of write-back](schedule-experiments.md)
 - [The end of a peak: the order of tasks, and the unwritten bytes](end-of-peak.md)
+- [The order at the end of a peak: remaining time, and the owners that wait](least-slack.md)
 - [Tasks write their local bytes themselves](short-circuit.md)
 - [Spills that were slower than local files](never-slower.md)
 - [The client's packages](client-packages.md)
