@@ -92,6 +92,7 @@ Each file has one problem, the options that were tried with their figures, and t
 ## Recovery, identity and operation
 
 - [Structure of the core](core-structure.md)
+- [Tenants: identity, fair shares and limits](tenants.md)
 - [The metadata log: one commit word, two preallocated files](metadata-log.md)
 - [Compact metadata, and compaction in steps](compact-metadata.md)
 - [A mirror on tmpfs replaces the copies on disk](tmpfs-mirror.md)

@@ -41,6 +41,8 @@ Seconds of the slowest 1% in the simulator, without hints unless stated, one run
 | Active sessions are exempt while holders rank and four nodes lack memory | `peak-4tb`, 25 | 40.5 | 40.5 | 39.1 |
 | The same | `peak`, 50 | 30.3 | 31.2 | 35.5 |
 | Exempt while holders rank and four nodes have sessions (chosen) | `peak`, 50 | 30.0 | 29.7 | 29.8 |
+| The same, with hints | `peak`, 50 | 27.3 | 27.4 | 27.5 |
+| The same, with hints | `peak-4tb`, 50 | 34.6 | 35.9 | 35.5 |
 
 An eviction at a peak looked free, since one byte leaves memory for each that enters. It is not: the victim is the task whose merge would
 have freed its memory next. A lower threshold for "active" (a 32nd of the disk's rate for a quarter) changed nothing.
@@ -50,7 +52,7 @@ Two more wrong guesses:
 - On 500 nodes, memory was released everywhere, while the demanding task used 48 holders: it had 23% of its bytes in memory. Multiplying the
   demand by the cluster's size over the working sets gave 68%.
 - A session first counted as short of memory only if no clean copy was possible. On real nodes, one holder had 48 MiB left and the disk
-  was too fast for clean copies, so the second tenant got nothing in five runs. The placement's result now decides.
+  was too fast for clean copies, so the second tenant got nothing in five runs. The placement's result now decides; the manual has the peak's figures after that change.
 
 With one tenant, four seeds have the same event digests as before, and `peak` on 15 nodes the same figures.
 
