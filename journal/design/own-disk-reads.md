@@ -118,4 +118,4 @@ the bytes instead of 1%, and a merge's reads were pending for 0.8 s of each seco
 
 Only 7 of the 18 owners whose disks did not write for others read them at 18 to 30 MiB/s. The quiet ones of those merged at 302 to 320 MiB/s, where other builds had medians of 263 to 290.
 The others' counters fit the reserve for required loads: 5 to 7 MiB/s for the horizon of 25 s is nearly all of a budget of 170 MiB, while those loads took only about 50 MiB.
-The reserve now covers half of the horizon. In the simulator's `short-quarter-peak`, the own disks then serve 3.4% instead of 2.5%, and `peak-4tb` is no slower. That step has not run on real processes.
+The reserve now covers half of the horizon. In the simulator's `short-quarter-peak`, the own disks then serve 3.4% instead of 2.5%, and `peak-4tb` is no slower. With it, the scenario above took 22.2 s on real processes. It has not run on 50 machines.

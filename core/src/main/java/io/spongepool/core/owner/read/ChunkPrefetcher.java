@@ -6,6 +6,7 @@ import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Payload;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.common.NodeContext;
+import io.spongepool.core.log.Location;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.owner.read.CursorTable.Cursor;
 import io.spongepool.core.owner.session.Chunk;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the plaintext of a wide merge's next remote chunks in discardable memory. A merge needs all holders in turn, and the read
+ * Keeps the plaintext of a wide merge's next chunks in discardable memory. A merge needs all holders in turn, and the read
  * cache covers a holder's pause for only a tenth of a second. See journal/design/chunk-prefetch.md.
  */
 final class ChunkPrefetcher {
@@ -62,7 +63,8 @@ final class ChunkPrefetcher {
 
     private static final long MIN_LEAD_NANOS = 200 * Durations.MILLISECOND;
 
-    private record BatchKey(Session session, NodeInfo holder) {}
+    /** {@code holder} is null for the local page cache. */
+    private record BatchKey(Session session, @Nullable NodeInfo holder) {}
 
     private static final class Entry {
         final Chunk chunk;
@@ -152,12 +154,18 @@ final class ChunkPrefetcher {
                 offset = state.endOffset) {
             Chunk chunk = file.findChunk(offset);
             state.endOffset = chunk.getEndOffset();
-            NodeInfo holder = chunk.getOffset() == offset ? decoder.findHolder(chunk) : null;
-            if (holder != null) {
+            NodeInfo holder = decoder.findHolder(chunk);
+            if (chunk.getOffset() == offset && (holder != null || isInPageCache(chunk))) {
                 fetchListener.accept(chunk);
                 addEntry(state, new Entry(chunk, cursor.getNextOffset(), minLeadBytes), holder);
             }
         }
+    }
+
+    /** Each short read of such a chunk would wait for a disk thread and a decryption, and the merge with it. */
+    private boolean isInPageCache(Chunk chunk) {
+        return chunk.getLocation() instanceof Location.LocalDisk slot
+                && (slot.cached() || context.environment.disk().isPreloaded(slot.address()));
     }
 
     boolean containsChunk(Chunk chunk) {
@@ -230,7 +238,7 @@ final class ChunkPrefetcher {
         }
     }
 
-    private void addEntry(FileState state, Entry entry, NodeInfo holder) {
+    private void addEntry(FileState state, Entry entry, @Nullable NodeInfo holder) {
         Chunk chunk = entry.chunk;
         entries.put(chunk, entry);
         state.entries.add(entry);
