@@ -4,7 +4,7 @@ Each name links to its account. "Case" means the script of that name in `system-
 
 ## Open
 
-CI expects each case to fail. The [known issues](../../README.md#known-issues) describe them, and list a few more that have no case.
+CI expects each case to fail. The [known issues](../../docs/known-issues.md) describe them, and list a few more that have no case.
 
 | Case | What was tried |
 |---|---|

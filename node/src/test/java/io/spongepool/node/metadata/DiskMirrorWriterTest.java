@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.spongepool.core.api.SessionDescriptor;
 import io.spongepool.core.log.Location;
 import io.spongepool.core.log.LogRecord;
@@ -98,6 +99,16 @@ class DiskMirrorWriterTest {
     }
 
     @Test
+    void copiesChunksThatWereStagedBeforeItsStart() throws IOException {
+        StoreDriver.Chunk chunk = stageChunk(1, 0, MIB);
+
+        startMirror();
+        runAllPasses();
+
+        verifyCopy(1, 0, chunk);
+    }
+
+    @Test
     void keepsIntactLogWhileItCopiesLongSnapshot() throws IOException {
         startMirror();
         MetadataLog.Compaction compaction = log.startCompaction();
@@ -145,7 +156,8 @@ class DiskMirrorWriterTest {
     @Test
     void neverWaitsForHungDisk() throws InterruptedException {
         CompletableFuture<Void> diskResumed = new CompletableFuture<>();
-        mirror = new DiskMirror(disk.resolve("published"), ByteBufAllocator.DEFAULT, diskResumed::join);
+        UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+        mirror = new DiskMirror(disk.resolve("published"), allocator, diskResumed::join);
         writer.setMirror(mirror, DiskMirrorWriter.Site.DISK_WITH_FALLBACK);
 
         for (int index = 0; index < 40; index++) {
@@ -155,6 +167,7 @@ class DiskMirrorWriterTest {
         writer.flushMirror(Duration.ofMillis(10));
 
         assertThat(mirror.getLag()).isPositive();
+        assertThat(allocator.metric().usedDirectMemory()).isLessThan(8L * MIB);
         mirror.stop(new IOException("the disk hangs"));
         diskResumed.complete(null);
         await().atMost(TIMEOUT).until(() -> !mirror.isBusy());

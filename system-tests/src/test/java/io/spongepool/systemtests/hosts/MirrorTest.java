@@ -46,7 +46,15 @@ class MirrorTest {
 
     @BeforeEach
     void startNode() throws IOException {
-        cluster = LocalCluster.builder(directory).nodeCount(1).start();
+        // The disk mirror would hide a failed restore from tmpfs.
+        startNode(false);
+    }
+
+    private void startNode(boolean usesDiskMirror) throws IOException {
+        cluster = LocalCluster.builder(directory)
+                .nodeCount(1)
+                .setting(0, "mirror.use-disks", String.valueOf(usesDiskMirror))
+                .start();
         node = cluster.getNode(0);
     }
 
@@ -73,6 +81,7 @@ class MirrorTest {
         cluster.close();
         cluster = LocalCluster.builder(directory)
                 .setting(0, "disk.directories", "")
+                .setting(0, "mirror.use-disks", "false")
                 .start();
         node = cluster.getNode(0);
         keepsPlacedChunksAfterRemovalOfMemoryDirectory();
@@ -118,6 +127,8 @@ class MirrorTest {
     @ParameterizedTest
     @CsvSource({"false, ''", "false, segment-0", "false, metadata-0 metadata-1", "true, ''"})
     void keepsStagedBytesAfterRemoval(boolean removesMirror, String names) throws IOException {
+        cluster.close();
+        startNode(true);
         try (SpillSession session = Tasks.openSession(node)) {
             SpillFile file = session.createFile();
             try (SpillOutputStream output = file.openOutputStream()) {
