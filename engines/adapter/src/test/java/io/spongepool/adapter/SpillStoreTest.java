@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -188,7 +189,11 @@ class SpillStoreTest {
                 writeFile(store, "deleted", 2 << 20).delete();
                 verifyContent(writeFile(store, "empty", 0), 0);
                 StoredFile small = writeFile(store, "kept", 2 << 20);
-                assertThat(publishCounters(store))
+                Map<SpillCounter, Long> published = new HashMap<>(publishCounters(store));
+                // A call on the task's own files counts from 4 ms on. No time may be charged to anything else.
+                assertThat(published.remove(SpillCounter.BLOCKED_MILLIS))
+                        .isEqualTo(published.remove(SpillCounter.BLOCKED_LOCAL_DISK_MILLIS));
+                assertThat(published)
                         .isEqualTo(Map.of(SPILLED_BYTES, 4L << 20, SpillCounter.LOCAL_MEMORY_BYTES, 4L << 20));
 
                 StoredFile large = writeFile(store, "large", 16 << 20);
