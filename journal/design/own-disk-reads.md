@@ -119,3 +119,16 @@ the bytes instead of 1%, and a merge's reads were pending for 0.8 s of each seco
 Only 7 of the 18 owners whose disks did not write for others read them at 18 to 30 MiB/s. The quiet ones of those merged at 302 to 320 MiB/s, where other builds had medians of 263 to 290.
 The others' counters fit the reserve for required loads: 5 to 7 MiB/s for the horizon of 25 s is nearly all of a budget of 170 MiB, while those loads took only about 50 MiB.
 The reserve now covers half of the horizon. In the simulator's `short-quarter-peak`, the own disks then serve 3.4% instead of 2.5%, and `peak-4tb` is no slower. With it, the scenario above took 22.2 s on real processes. It has not run on 50 machines.
+
+### Disk transfers
+
+A test limits the disk transfers of the simulator's `peak` to 1.1 bytes for each byte, and the loads count toward that. 50 workers without size hints, one seed; the speedups differ by less than seeds do:
+
+| | Written and read | From the own disk | Speedup of the slowest task |
+|---|---|---|---|
+| No optional loads | 1.060 | 0.001 | 3.67 |
+| One extent of the budget stays unused | 1.1005 | 0.039 | 3.69 |
+| The same, with the reserve for the whole horizon | 1.093 | 0.036 | 3.73 |
+| **Four extents stay unused** | 1.090 | 0.028 | 3.66 |
+
+The last row was chosen to stay within that limit. It takes 12 of the 170 MiB in `quarter-peak`, and has not run on real processes.

@@ -28,6 +28,9 @@ final class OptionalReadAnnouncer {
 
     private static final int MIN_EXTENT_CHUNKS = 8;
 
+    /** The part of the budget that stays unused. An owner with little more than that gains too little for the disk time. */
+    private static final int RESERVED_CHUNKS = 4 * EXTENT_CHUNKS;
+
     /** An extent stays in memory until all chunks between its own are read, so it spans at most this many. */
     private static final int MAX_SPAN_CHUNKS = 2 * EXTENT_CHUNKS;
 
@@ -124,7 +127,7 @@ final class OptionalReadAnnouncer {
 
     private boolean hasRoom(Session session) {
         removeFinishedLoads();
-        long limitBytes = disk.getPreloadLimitBytes() - (long) EXTENT_CHUNKS * context.settings.getChunkBytes();
+        long limitBytes = disk.getPreloadLimitBytes() - (long) RESERVED_CHUNKS * context.settings.getChunkBytes();
         return loadingBytes <= Durations.getBytesIn(QUEUE_NANOS, disk.getWriteBytesPerSecond())
                 && disk.getCommittedCacheBytes() <= limitBytes
                 && announcedBytes + requiredBytes.applyAsLong(session) <= limitBytes;
