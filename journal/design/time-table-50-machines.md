@@ -642,3 +642,24 @@ order of tasks by remaining time? Their gains depend on real links, kernels and 
 - **Reading the own disk** gave a median merge of 301 MiB/s on quiet machines, against 265 to 298 for the other builds. The fastest merge was no faster.
 - **The order** works as designed: the three largest tasks ended by 270 s, and tasks of 13 to 15 GiB wrote last. But writing ended 9 s later than in the other new builds, whose lenders kept 93 to 96% of their limit of
   unwritten bytes near the end, against 86%. The 90% mark did not move.
+
+## Eighth run: the combined product
+
+**Question.** Is 4d7e6994, which combines the changes since the run on 500 machines, faster than b2804940?
+
+**Answer.** Yes: **297 s** against 355 s, in one run of each at the same time, on the even and the odd of 100 busy machines. Part of the gain is the hosts': the control's lenders and its
+slowest tasks lost more cores. No task had an error or a mismatch. It was not run on 500 machines.
+
+| | b2804940 | 4d7e6994 |
+|---|---|---|
+| Slowest 1%; mean task, s | 355; 243 | 297; 205 |
+| End of writing: half, 90%, last, s | 196, 271, 280 | 163, 230, 241 |
+| End of the task: half, 90%, last, s | 264, 357, 362 | 216, 295, 305 |
+| Length of the merge: half, 90%, longest, s | 67, 85, 106 | 53, 77, 94 |
+| Longest call, ms | 1573 | 2228 |
+| Disk bytes for each spilled byte: written, read | 1.05, 0.11 | 1.04, 0.09 |
+| For each spilled byte: fetched, rebuilt | 0.954, 0.011 | 0.902, 0.001 |
+| Nodes' core-seconds for each GiB: owners, lenders | 13.2, 10.8 | 11.3, 7.9 |
+| Stolen cores: lenders, owners, slowest three | 0.69, 0.52, 0.95 | 0.49, 0.53, 0.45 |
+
+Where the owner lost under a quarter of a core, the median merge ran at 281 MiB/s, against 231. The lenders' disks wrote at 91 to 97% of their rate until 213 s. Half of the tasks still merge after the last write, for up to 64 s.
