@@ -166,9 +166,10 @@ class StorageFaultTest extends FaultTestBase {
             bytes[30] ^= 1;
             Files.write(file, bytes);
         }
-        // The node would restore the log from its mirror.
+        // The node would restore the log from its mirror or its disk mirror.
         Commands.runCommand(
                 "rm", "-r", cluster.getNode(nodeIndex).findMirrorDirectory().orElseThrow());
+        Commands.runCommand("find", cluster.getNode(nodeIndex).getDirectory(), "-path", "*/disk-mirror-*", "-delete");
         cluster.startNode(nodeIndex);
         waitForLogMessage(nodeIndex, "The node discards its state");
         if (errorsExpected) {
