@@ -46,10 +46,14 @@ class ReservedMemoryHostTest {
 
             for (LocalNode lender : cluster.getNodes().subList(1, 4)) {
                 Path reservedFile = lender.getMemoryDirectory().resolve("reserved-0");
+                long chunkCount = lender.getMetric("HELD_CHUNKS");
                 Files.delete(reservedFile);
                 await().atMost(Tasks.TIMEOUT).until(() -> Files.exists(reservedFile));
                 lender.restart();
+                assertThat(lender.getMetric("HELD_CHUNKS")).isEqualTo(chunkCount);
             }
+            // A read would rebuild and repair the chunks of a lender to which the owner has not reconnected yet.
+            await().atMost(Tasks.TIMEOUT).until(() -> cluster.getNode(0).getMetric("UNREACHABLE_HOLDERS") == 0);
 
             verifyFile(file, 1, FILE_BYTES);
             assertThat(cluster.getNode(0).getMetric("REPAIRED_CHUNKS_TOTAL")).isZero();
