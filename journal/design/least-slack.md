@@ -87,3 +87,18 @@ Simulator, `peak` on 50 workers, against 27.3 to 27.9 s. None is committed.
 - **The disks write until 24.5 s.** They take 1.05 bytes for each byte at 72 to 94% of their rate. The worst are those of finished owners, whose small limit allows only short extents.
 - **No byte can stay unwritten for long.** With the kernel's expiry, the limit is 4.6x, which is the target itself. Evading it needs [copies of dirty pages](end-of-peak.md#a-fluid-model-first).
 - **The last merges take 6 s.** Only tasks that have not used their own disks could end later and be short, and that is the pause above.
+
+## All changes of that time together, on one machine
+
+b2804940 against b40a7144, three alternate runs each on a machine that ran nothing else, with the disk images on tmpfs. Seconds of the slowest tasks, and in brackets of the mean task.
+The host withheld 43 core-seconds in the first round of b2804940, and 5 to 15 in the others.
+
+| | b2804940 | b40a7144 |
+|---|---|---|
+| `peak` | 32.4 (22.8), 30.6 (21.0), 30.7 (21.0) | 32.2 (22.2), 32.2 (22.3), 30.7 (22.0) |
+| `evicted-peak` | 34.3 (23.6), 33.1 (23.0), 33.0 (22.7) | 33.1 (23.7), 33.3 (23.3), 33.0 (23.4) |
+| `herd` | 9.4 (2.44), 9.8 (2.45), 9.6 (2.43) | 9.7 (2.53), 9.7 (2.53), 9.7 (2.46) |
+| Disk bytes for each byte: `peak`; `herd` | 1.045; 0.87 | 1.056; 0.89 |
+
+**There is no gain, and the mean task of `peak` has probably lost 5%.** The order alone did not change that mean. The [disk mirror](tmpfs-mirror.md), which b2804940's benchmarks
+turned off, is the first suspect: these scenarios keep the seek time and write back ten times as often. That was not separated.
