@@ -103,3 +103,11 @@ indexes, not owners. Their tasks of about 600 MiB took 88 to 89 s. The hosts wit
 46.0 s for `scale`, and 113.7, 111.7 and 111.2 s for `scale-peak`. That is the same 6.7 to 6.8 MiB/s, which the emulated disk sets.
 
 A rehearsal with 60 nodes of df61a35 on 12 VMs with 4 cores gave 12.6 s for `scale`, 25.7 s for `scale-peak` and 25.5 s for `scale-grow`.
+
+## Version 0.3.0 on 1,000 nodes
+
+**Question.** Do announced writes and reads, tenants' reports, racks and the order of tasks work with 1,000 real nodes, and how fast are
+`scale-peak` and `scale-churn`? What do a tracker and a node cost? One machine with 32 cores cannot answer it: 1,000 idle nodes take 90 GiB
+and 11 cores, and the peak kept about 600 cores busy. The simulator has no TLS handshakes, JIT compiler or kernel.
+
+**Plan.** One run of each on 100 VMs with 8 cores and ten nodes, after a rehearsal of the scripts on three.

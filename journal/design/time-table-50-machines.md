@@ -663,3 +663,8 @@ slowest tasks lost more cores. No task had an error or a mismatch. It was not ru
 | Stolen cores: lenders, owners, slowest three | 0.69, 0.52, 0.95 | 0.49, 0.53, 0.45 |
 
 Where the owner lost under a quarter of a core, the median merge ran at 281 MiB/s, against 231. The lenders' disks wrote at 91 to 97% of their rate until 213 s. Half of the tasks still merge after the last write, for up to 64 s.
+
+## Ninth run: release 0.3.0
+
+**Question.** What does the release's code take for `quarter-peak` at real durations, and where does the time go? One machine holds neither
+the 410 GB nor 50 links and kernels. One run on 50 machines is the smallest that compares with the earlier ones.
