@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.spongepool</groupId>
   <artifactId>spongepool-parent</artifactId>
-  <version>0.2.1</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Cluster-wide spill files for batch jobs</description>
 
@@ -202,6 +202,36 @@
       </plugins>
     </pluginManagement>
     <plugins>
+      <!-- The launcher and the cases find jars by a pattern, which must not match those of another version. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <id>delete-other-versions</id>
+            <phase>initialize</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}</directory>
+                  <includes>
+                    <include>*spongepool*.jar</include>
+                    <include>spongepool-*.tar.gz</include>
+                    <include>spongepool_*.deb</include>
+                  </includes>
+                  <excludes>
+                    <exclude>*${project.version}*</exclude>
+                  </excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.14.0</version>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.spongepool</groupId>
     <artifactId>spongepool-parent</artifactId>
-    <version>0.2.1</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>spongepool-mount</artifactId>
   <description>A FUSE file system for the temporary files of any program</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.spongepool</groupId>
     <artifactId>spongepool-agent-parent</artifactId>
-    <version>0.2.1</version>
+    <version>0.3.0</version>
     <relativePath>../agent/parent</relativePath>
   </parent>
   <artifactId>spongepool-spark</artifactId>
