@@ -59,6 +59,15 @@ final class RandomTask {
         return finished;
     }
 
+    /** Assigns the session to one of {@code tenants}, and to another at random intervals. */
+    void assignRandomTenants(List<String> tenants) {
+        if (!finished) {
+            client.assignTenant(queue.drawElement(tenants));
+            queue.schedule(
+                    queue.drawLogUniform(Durations.SECOND, 600 * Durations.SECOND), () -> assignRandomTenants(tenants));
+        }
+    }
+
     /** Proceeds to the final reads, and repeats them if they have already started. */
     void skipRemainingBursts() {
         remainingBursts = 0;

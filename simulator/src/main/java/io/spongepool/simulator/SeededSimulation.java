@@ -1,5 +1,6 @@
 package io.spongepool.simulator;
 
+import io.spongepool.core.api.TenantPolicy;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
 import io.spongepool.core.status.Metric;
@@ -10,7 +11,9 @@ import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +30,9 @@ public final class SeededSimulation {
     private static final int REPAIR_DEADLINE_SECONDS = 300;
     private static final long LIVENESS_DEADLINE_NANOS = 3600 * Durations.SECOND;
 
+    /** No task reaches this quota or limit, but it makes discards take effect at once. */
+    private static final long UNREACHABLE_BYTES = 1L << 50;
+
     private final EventQueue queue;
     private final SimulatedNetwork network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -36,6 +42,7 @@ public final class SeededSimulation {
     private final boolean extended;
     private boolean discards;
     private boolean reservesMemory;
+    private List<String> tenants = List.of();
     private int stepChunkCount = Integer.MAX_VALUE;
 
     private SeededSimulation(long seed, boolean extended) {
@@ -70,6 +77,16 @@ public final class SeededSimulation {
     public static long runWithReservedMemory(long seed) {
         SeededSimulation simulation = new SeededSimulation(seed, true);
         simulation.reservesMemory = true;
+        simulation.discards = simulation.queue.drawBoolean(0.3);
+        return simulation.runPhases();
+    }
+
+    /** Like {@link #runExtended}, with three tenants that have random weights and memory limits. */
+    public static long runWithTenants(long seed) {
+        SeededSimulation simulation = new SeededSimulation(seed, true);
+        simulation.tenants = List.of("team:a", "team:b", "team:c");
+        // A memory limit may refuse a write if only reserved memory has room.
+        simulation.reservesMemory = simulation.checker.disksNeverFill && simulation.queue.drawBoolean(0.4);
         simulation.discards = simulation.queue.drawBoolean(0.3);
         return simulation.runPhases();
     }
@@ -111,8 +128,8 @@ public final class SeededSimulation {
                 chunkBytes * queue.drawLogUniform(100, 3000),
                 Duration.ofSeconds(50),
                 extended && queue.drawBoolean(0.3) ? (int) queue.drawLogUniform(1, 16) : Integer.MAX_VALUE,
-                // No task reaches this quota, but it makes discards take effect at once.
-                discards && queue.drawBoolean(0.6) ? 1L << 50 : Long.MAX_VALUE);
+                discards && queue.drawBoolean(0.6) ? UNREACHABLE_BYTES : Long.MAX_VALUE,
+                drawTenantPolicies(chunkBytes));
         double disklessProbability =
                 reservesMemory && !checker.disksNeverFill ? queue.drawElement(List.of(0.0, 0.5, 1.0, 1.0)) : 0;
         for (int index = 0; index < nodeCount; index++) {
@@ -149,6 +166,19 @@ public final class SeededSimulation {
         network.lossProbability = queue.drawElement(List.of(0.0, 0.0, 0.001, 0.01));
         network.duplicateProbability = queue.drawElement(List.of(0.0, 0.02));
         network.maxLatencyNanos = queue.drawLogUniform(Durations.MILLISECOND, 300 * Durations.MILLISECOND);
+    }
+
+    private Map<String, TenantPolicy> drawTenantPolicies(int chunkBytes) {
+        Map<String, TenantPolicy> policies = new LinkedHashMap<>();
+        for (String tenant : tenants) {
+            policies.put(
+                    tenant,
+                    new TenantPolicy(
+                            1 + queue.random.nextInt(4),
+                            queue.drawBoolean(0.3) ? chunkBytes * queue.drawLogUniform(1, 300) : Long.MAX_VALUE,
+                            queue.drawBoolean(0.1) ? UNREACHABLE_BYTES : Long.MAX_VALUE));
+        }
+        return policies;
     }
 
     private void runSafetyPhase(HealthObserver healthObserver) {
@@ -198,12 +228,16 @@ public final class SeededSimulation {
 
     private void startTasks() {
         for (int count = queue.random.nextInt(4); count >= 0; count--) {
-            tasks.add(new RandomTask(
+            RandomTask task = new RandomTask(
                     nodes.get(queue.random.nextInt(1 + queue.random.nextInt(nodes.size()))),
                     tasks.size() + 1L,
                     checker,
                     extended && queue.drawBoolean(0.5),
-                    discards));
+                    discards);
+            if (!tenants.isEmpty()) {
+                task.assignRandomTenants(tenants);
+            }
+            tasks.add(task);
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 /** Runs a range of seeds on all cores, or one large cluster. */
 public final class SimulatorMain {
     private static final String USAGE =
-            "Usage: SimulatorMain seeds|basic-seeds|discard-seeds|reserved-seeds FIRST_SEED SEED_COUNT | scale CLUSTER_SIZE TASK_COUNT | skew CLUSTER_SIZE TASK_COUNT"
+            "Usage: SimulatorMain seeds|basic-seeds|discard-seeds|reserved-seeds|tenant-seeds FIRST_SEED SEED_COUNT | scale CLUSTER_SIZE TASK_COUNT | skew CLUSTER_SIZE TASK_COUNT"
                     + " | SCENARIO CLUSTER_SIZE hints|no-hints";
     private static final int MAX_ARGUMENT = 999_999_999;
 
@@ -33,13 +33,14 @@ public final class SimulatorMain {
             throw new IllegalArgumentException("Expected 3 arguments, but got " + arguments.length);
         }
         return switch (arguments[0]) {
-            case "seeds", "basic-seeds", "discard-seeds", "reserved-seeds" -> {
+            case "seeds", "basic-seeds", "discard-seeds", "reserved-seeds", "tenant-seeds" -> {
                 int firstSeed = parseNumber("FIRST_SEED", arguments[1], 0, MAX_ARGUMENT);
                 int seedCount = parseNumber("SEED_COUNT", arguments[2], 1, MAX_ARGUMENT);
                 LongUnaryOperator simulation = switch (arguments[0]) {
                     case "basic-seeds" -> SeededSimulation::run;
                     case "discard-seeds" -> SeededSimulation::runWithDiscards;
                     case "reserved-seeds" -> SeededSimulation::runWithReservedMemory;
+                    case "tenant-seeds" -> SeededSimulation::runWithTenants;
                     default -> SeededSimulation::runExtended;
                 };
                 yield () -> runSeeds(simulation, firstSeed, seedCount);

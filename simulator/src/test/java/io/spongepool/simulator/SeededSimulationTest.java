@@ -46,6 +46,15 @@ class SeededSimulationTest {
                         .doesNotThrowAnyException());
     }
 
+    @Test
+    void keepsPromisesWithTenants() {
+        IntStream.range(0, 100)
+                .parallel()
+                .forEach(seed -> assertThatCode(() -> SeededSimulation.runWithTenants(seed))
+                        .as("seed %d", seed)
+                        .doesNotThrowAnyException());
+    }
+
     /** In this seed, moves off a failed disk keep requesting sweeps for another slot size. */
     @Test
     void refusesBlockedAppendsWhileMovesLackSpace() {

@@ -1,8 +1,10 @@
 package io.spongepool.simulator.model;
 
 import io.spongepool.core.api.CoreSettings;
+import io.spongepool.core.api.TenantPolicy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** A simulated node's settings. Buffer sizes are multiples of the chunk size. */
 public record NodeParameters(
@@ -17,9 +19,10 @@ public record NodeParameters(
         long linkRate,
         Duration backingTime,
         int maxQueuedReads,
-        long totalQuotaBytes)
+        long totalQuotaBytes,
+        Map<String, TenantPolicy> tenantPolicies)
         implements CoreSettings {
-    /** Settings with no total quota, and no limit on a holder's queue of reads. */
+    /** Settings with no total quota, no tenant policies, and no limit on a holder's queue of reads. */
     public NodeParameters(
             List<String> seeds,
             int chunkBytes,
@@ -43,7 +46,8 @@ public record NodeParameters(
                 linkRate,
                 backingTime,
                 Integer.MAX_VALUE,
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                Map.of());
     }
 
     /** Settings with the default backing time. */
@@ -73,6 +77,16 @@ public record NodeParameters(
     @Override
     public long getSessionTotalQuotaBytes() {
         return totalQuotaBytes;
+    }
+
+    @Override
+    public TenantPolicy getTenantPolicy(String tenant) {
+        return tenantPolicies.getOrDefault(tenant, TenantPolicy.DEFAULT);
+    }
+
+    @Override
+    public boolean hasTenantLimits() {
+        return tenantPolicies.values().stream().anyMatch(TenantPolicy::hasLimit);
     }
 
     @Override
