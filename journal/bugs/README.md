@@ -95,7 +95,7 @@ If a part remains, the account says so.
 | [delete-waits-for-node](delete-waits-for-node.md) | `RefusedWriteTest`, case |
 | [deleted-admin-keeps-rights](deleted-admin-keeps-rights.md) | `HostLookupsTest`, case |
 | [deleted-chunks-bypass-release-budget](deleted-chunks-bypass-release-budget.md) | `UnwrittenBytesTest`, `ReclaimerTest`, case |
-| [deleted-own-files-keep-space](deleted-own-files-keep-space.md) | `SegmentCompactionTest`, case |
+| [deleted-own-files-keep-space](deleted-own-files-keep-space.md) | `TaskFileCompactionTest`, case |
 | [descriptor-limit-ends-session](descriptor-limit-ends-session.md) | `ResourceShortageTest`, case |
 | [descriptor-shortage-refuses-writes](descriptor-shortage-refuses-writes.md) | `RefusalTest`, case, in CI |
 | [descriptor-shortage-throws-null-pointer](descriptor-shortage-throws-null-pointer.md) | `ResourceShortageTest`, case |

@@ -60,22 +60,22 @@ public final class GrantRequest {
                 .putLong(expectedBytes));
     }
 
-    /** Returns the total length of the task's segment files, which the grant limits. */
+    /** Returns the total length of the task files, which the grant limits. */
     public long allocatedBytes() {
         return allocatedBytes;
     }
 
-    /** Returns the bytes of existing spill files in those segments. */
+    /** Returns the bytes of existing spill files in those task files. */
     public long storedBytes() {
         return storedBytes;
     }
 
-    /** Returns all bytes that the task has ever written to its segments. */
+    /** Returns all bytes that the task has ever written to those files. */
     public long writtenBytes() {
         return writtenBytes;
     }
 
-    /** Returns the number of spill files that are only in those segments. */
+    /** Returns the number of spill files that are only in those task files. */
     public long fileCount() {
         return fileCount;
     }

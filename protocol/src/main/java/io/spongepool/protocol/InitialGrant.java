@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * What a node publishes in {@code SOCKET.grant}, so that a task can spill without a request: the bytes that each session
- * may keep in its own segment files, and the directories for those. docs/client-protocol.md has the format. Immutable.
+ * may keep in its task files, and the directories for those. docs/client-protocol.md has the format. Immutable.
  */
 public final class InitialGrant {
     public static final InitialGrant NONE = new InitialGrant(0, Collections.emptyList());
@@ -24,7 +24,7 @@ public final class InitialGrant {
     /** A session keeps this part of the initial grant for small files. */
     public static final int SMALL_FILE_DIVISOR = 8;
 
-    /** Segment files grow only on a file system that has this much free space above its reserve. */
+    /** Task files grow only on a file system that has this much free space above its reserve. */
     public static final long MIN_FREE_BYTES = 64 << 20;
 
     private static final String HEADER = "spongepool-grant 1";
@@ -77,8 +77,8 @@ public final class InitialGrant {
         return Math.min(limitBytes, Math.max(initialBytes, allocatedBytes + initialBytes / SMALL_FILE_DIVISOR));
     }
 
-    /** Returns the start of the names of a session's segment files. A secret follows it. */
-    public static String formatSegmentPrefix(long sessionIdHigh, long sessionIdLow) {
+    /** Returns the start of the names of a session's task files. A secret follows it. */
+    public static String formatTaskFilePrefix(long sessionIdHigh, long sessionIdLow) {
         return Long.toHexString(sessionIdHigh) + "-" + Long.toHexString(sessionIdLow) + ".";
     }
 

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /** Maps the ranges of a file to ranges of segments, and counts each segment's live bytes. Unmapped ranges are holes. */
 final class BlockMap {
-    record Extent(long fileOffset, int length, Segment segment, int segmentOffset) {
+    record Extent(long fileOffset, int length, LogSegment segment, int segmentOffset) {
         long getEndOffset() {
             return fileOffset + length;
         }
@@ -26,11 +26,11 @@ final class BlockMap {
     }
 
     private final TreeMap<Long, Extent> extents = new TreeMap<>();
-    private final Consumer<Segment> deadSegmentHandler;
+    private final Consumer<LogSegment> deadSegmentHandler;
     private long liveBytes;
 
     /** {@code deadSegmentHandler} runs when a segment loses its last live byte. */
-    BlockMap(Consumer<Segment> deadSegmentHandler) {
+    BlockMap(Consumer<LogSegment> deadSegmentHandler) {
         this.deadSegmentHandler = deadSegmentHandler;
     }
 
@@ -62,7 +62,7 @@ final class BlockMap {
     }
 
     /** Returns the extents in {@code segment}, in its order. */
-    List<Extent> listExtents(Segment segment) {
+    List<Extent> listExtents(LogSegment segment) {
         return findExtents(segment.minFileOffset, segment.maxFileOffset).stream()
                 .filter(extent -> extent.segment().equals(segment))
                 .sorted(Comparator.comparingInt(Extent::segmentOffset))
@@ -71,7 +71,7 @@ final class BlockMap {
 
     /** Replaces what is mapped in the range of {@code extent}. */
     void putExtent(Extent extent) {
-        Segment segment = extent.segment();
+        LogSegment segment = extent.segment();
         // Counted first, so that the segment does not appear dead when it overwrites its only extent.
         segment.liveBytes += extent.length();
         liveBytes += extent.length();

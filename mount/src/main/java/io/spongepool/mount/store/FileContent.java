@@ -39,8 +39,8 @@ public final class FileContent {
 
     private final JobStorage job;
     private final BlockMap blockMap = new BlockMap(this::deleteSegment);
-    private final Set<Segment> segments = new LinkedHashSet<>();
-    private @Nullable Segment lastSegment;
+    private final Set<LogSegment> segments = new LinkedHashSet<>();
+    private @Nullable LogSegment lastSegment;
     private long storedBytes;
     private long chargedHeapBytes;
     private long compactionRetryNanos = System.nanoTime();
@@ -103,7 +103,7 @@ public final class FileContent {
 
     /** Returns once all bytes are stored, and throws if any write has failed. */
     public void syncContent() throws IOException {
-        for (Segment segment : segments) {
+        for (LogSegment segment : segments) {
             sealSegment(segment, /* optional= */ false);
         }
         checkWritable();
@@ -111,7 +111,7 @@ public final class FileContent {
 
     /** Releases the client's buffers. Call it when no program has the file open. */
     public void releaseBuffers() throws IOException {
-        for (Segment segment : segments) {
+        for (LogSegment segment : segments) {
             segment.closeInputs();
             sealSegment(segment, /* optional= */ true);
         }
@@ -139,7 +139,7 @@ public final class FileContent {
     /** Each copied segment is over half dead, so this copies at most one byte for each written one. */
     private void reclaimDeadBytes() throws IOException {
         while (storedBytes > 2 * blockMap.getLiveBytes() + DEAD_BYTES_ALLOWANCE) {
-            Segment emptiest = Collections.min(
+            LogSegment emptiest = Collections.min(
                     segments, Comparator.comparingDouble(segment -> (double) segment.liveBytes / segment.getLength()));
             if (emptiest.isDisconnected()) {
                 return;
@@ -164,7 +164,7 @@ public final class FileContent {
         }
     }
 
-    private void moveLiveBytes(Segment segment) throws IOException {
+    private void moveLiveBytes(LogSegment segment) throws IOException {
         if (segment.equals(lastSegment)) {
             lastSegment = null;
         }
@@ -199,9 +199,9 @@ public final class FileContent {
 
     private void appendRange(long offset, ByteBuffer source) throws IOException {
         while (source.hasRemaining()) {
-            Segment segment = getAppendableSegment();
+            LogSegment segment = getAppendableSegment();
             int segmentOffset = segment.getLength();
-            int count = Math.min(source.remaining(), Segment.MAX_BYTES - segmentOffset);
+            int count = Math.min(source.remaining(), LogSegment.MAX_BYTES - segmentOffset);
             boolean appended = false;
             try {
                 appended = segment.tryAppend(source.slice(source.position(), count));
@@ -219,27 +219,27 @@ public final class FileContent {
         }
     }
 
-    private void abandonLastSegment(Segment segment) {
+    private void abandonLastSegment(LogSegment segment) {
         lastSegment = null;
         if (segment.liveBytes == 0) {
             deleteSegment(segment);
         }
     }
 
-    private Segment getAppendableSegment() {
+    private LogSegment getAppendableSegment() {
         if (lastSegment != null && lastSegment.canAppend()) {
             return lastSegment;
         }
         if (lastSegment != null) {
             lastSegment.startSeal();
         }
-        Segment segment = job.createSegment();
+        LogSegment segment = job.createSegment();
         segments.add(segment);
         lastSegment = segment;
         return segment;
     }
 
-    private void sealSegment(Segment segment, boolean optional) throws IOException {
+    private void sealSegment(LogSegment segment, boolean optional) throws IOException {
         try {
             segment.sealHead(optional);
         } catch (IOException e) {
@@ -257,7 +257,7 @@ public final class FileContent {
         }
     }
 
-    private void deleteSegment(Segment segment) {
+    private void deleteSegment(LogSegment segment) {
         segments.remove(segment);
         storedBytes -= segment.getLength();
         if (segment.equals(lastSegment)) {

@@ -45,7 +45,7 @@ public final class JobStorage {
     }
 
     /** Blocks for up to 5 s if the node hangs. */
-    synchronized Segment createSegment() {
+    synchronized LogSegment createSegment() {
         long startNanos = System.nanoTime();
         if (startNanos - retryNanos >= 0) {
             try {
@@ -54,10 +54,10 @@ public final class JobStorage {
                 deferRetry(System.nanoTime() - startNanos, e.getMessage());
             }
         }
-        return new Segment(storage);
+        return new LogSegment(storage);
     }
 
-    private Segment createPoolSegment() throws IOException {
+    private LogSegment createPoolSegment() throws IOException {
         SharedSession shared = current;
         if (shared == null) {
             // Only the mount of root serves several users, and may name their processes.
@@ -73,7 +73,7 @@ public final class JobStorage {
             if (shared.isDisconnected()) {
                 throw new IOException("the node is not connected");
             }
-            return new Segment(storage, shared, file);
+            return new LogSegment(storage, shared, file);
         } catch (IOException e) {
             shared.releaseSegment();
             throw e;

@@ -79,7 +79,7 @@ public final class LocalDisk implements AutoCloseable {
 
     void freeSlot(int slot) {
         try {
-            file.punchHole(getStartOffset(slot), Segment.MAX_BYTES);
+            file.punchHole(getStartOffset(slot), LogSegment.MAX_BYTES);
         } catch (IOException e) {
             LOGGER.warn("Cannot free the space of a deleted segment in {}: {}", directory, e.toString());
         }
@@ -89,7 +89,7 @@ public final class LocalDisk implements AutoCloseable {
     }
 
     private static long getStartOffset(int slot) {
-        return (long) slot * Segment.MAX_BYTES;
+        return (long) slot * LogSegment.MAX_BYTES;
     }
 
     private FuseException createNoSpaceException() {

@@ -8,7 +8,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of a {@link Segment} on a local disk. Thread-safe, since a thread of the client may write the overflow. */
+/** The bytes of a {@link LogSegment} on a local disk. Thread-safe, since a thread of the client may write the overflow. */
 final class LocalTail extends OutputStream {
     private final Storage storage;
     private @Nullable LocalDisk disk;

@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the {@link InitialGrant} beside the socket current, has segment files measured, and those of dead sessions removed. */
+/** Keeps the {@link InitialGrant} beside the socket current, has task files measured, and those of dead sessions removed. */
 public final class GrantPublisher implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(GrantPublisher.class);
     private static final long INTERVAL_MILLIS = 1000;
@@ -217,6 +217,6 @@ public final class GrantPublisher implements AutoCloseable {
     }
 
     private static String formatPrefix(SessionId id) {
-        return InitialGrant.formatSegmentPrefix(id.high(), id.low());
+        return InitialGrant.formatTaskFilePrefix(id.high(), id.low());
     }
 }

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The directory on one disk in which tasks create their segment files. It has its own threads, since a disk can hang. */
+/** The directory on one disk for the task files. It has its own threads, since a disk can hang. */
 final class TaskDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(TaskDirectory.class);
     private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);

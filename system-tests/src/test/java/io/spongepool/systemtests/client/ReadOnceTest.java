@@ -91,12 +91,12 @@ class ReadOnceTest {
             LocalNode node = cluster.getNode(0);
             SpillFile first = writeFile(session, 1, 20 * MIB + 1);
             SpillFile second = writeFile(session, 2, 80 * MIB + 1);
-            assertThat(countSegments(node)).isGreaterThan(4);
-            long fullCount = countSegments(node);
+            assertThat(countTaskFiles(node)).isGreaterThan(4);
+            long fullCount = countTaskFiles(node);
 
             SpillInputStream input = second.openReadOnceInputStream();
             verifyNextBytes(input, 2, 60 * MIB);
-            assertThat(countSegments(node)).isLessThan(fullCount - 1);
+            assertThat(countTaskFiles(node)).isLessThan(fullCount - 1);
             assertThatThrownBy(() -> input.seek(60 * MIB - 1))
                     .isExactlyInstanceOf(IOException.class)
                     .hasMessageContaining("are discarded");
@@ -109,7 +109,7 @@ class ReadOnceTest {
             first.discardPrefix(first.length());
             verifyNextBytes(input, 2, 20 * MIB + 1);
 
-            assertThat(countSegments(node)).isZero();
+            assertThat(countTaskFiles(node)).isZero();
             assertThat(node.getMetric("FAILED_READS_TOTAL")).isZero();
             first.delete();
             second.delete();
@@ -125,7 +125,7 @@ class ReadOnceTest {
         return fullest;
     }
 
-    private static long countSegments(LocalNode node) {
+    private static long countTaskFiles(LocalNode node) {
         return Stream.of(node.getDiskDirectory().resolve("tasks").toFile().listFiles())
                 .mapToLong(File::length)
                 .filter(length -> length > MIB)

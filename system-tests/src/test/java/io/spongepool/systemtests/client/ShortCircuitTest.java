@@ -86,7 +86,7 @@ class ShortCircuitTest {
                 }
             }
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(5));
-            assertThat(listSegments()).isEmpty();
+            assertThat(listTaskFiles()).isEmpty();
         } finally {
             owner.resume();
         }
@@ -144,7 +144,7 @@ class ShortCircuitTest {
             verifyFile(second, 3, 100 * MIB);
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(owner.getMetric("LOCAL_MEMORY_BYTES"))
-                            .isBetween(sumSegmentBytes(), (long) POOL_BYTES));
+                            .isBetween(sumTaskFileBytes(), (long) POOL_BYTES));
         }
     }
 
@@ -154,7 +154,7 @@ class ShortCircuitTest {
         long diskBytes = owner.getMetric("DISK_AVAILABLE_BYTES");
         try (SpillSession session = openSession()) {
             SpillFile file = writeFile(session, 1, 160 * MIB);
-            long ownBytes = sumSegmentBytes();
+            long ownBytes = sumTaskFileBytes();
             assertThat(ownBytes).isBetween(POOL_BYTES * 3L / 4, (long) POOL_BYTES);
             verifyFile(file, 1, 160 * MIB);
             await().atMost(TIMEOUT).untilAsserted(() -> {
@@ -178,7 +178,7 @@ class ShortCircuitTest {
             await().atMost(TIMEOUT).until(() -> owner.getMetric("LOCAL_MEMORY_BYTES") <= 16 * MIB);
         }
         await().atMost(TIMEOUT).until(() -> owner.getMetric("LOCAL_MEMORY_BYTES") == 0);
-        assertThat(listSegments()).isEmpty();
+        assertThat(listTaskFiles()).isEmpty();
     }
 
     @Test
@@ -189,16 +189,16 @@ class ShortCircuitTest {
             verifyFile(writeFile(session, 1, MIB), 1, MIB);
             assertNoWaitForNode(session);
             verifyFile(writeFile(session, 2, 32 * MIB), 2, 32 * MIB);
-            assertThat(sumSegmentBytes()).isBetween(6L * MIB, 8L * MIB);
+            assertThat(sumTaskFileBytes()).isBetween(6L * MIB, 8L * MIB);
         }
     }
 
     @Test
-    void keepsInterleavedLongFilesInSeparateSegments() throws IOException {
+    void keepsInterleavedLongFilesInSeparateTaskFiles() throws IOException {
         startCluster(builder -> builder.diskBytes(4096L * MIB).setting(0, "memory.size", "256m"));
         try (SpillSession session = openSession()) {
             SpillFile firstFile = writeFile(session, 0, 16 * MIB);
-            long firstBytes = sumSegmentBytes();
+            long firstBytes = sumTaskFileBytes();
             List<SpillFile> files = List.of(session.createFile(), session.createFile());
             try (SpillOutputStream firstOutput = files.get(0).openOutputStream();
                     SpillOutputStream secondOutput = files.get(1).openOutputStream()) {
@@ -212,7 +212,7 @@ class ShortCircuitTest {
 
             files.get(0).delete();
 
-            assertThat(sumSegmentBytes() - firstBytes).isBetween(20L * MIB, 21L * MIB);
+            assertThat(sumTaskFileBytes() - firstBytes).isBetween(20L * MIB, 21L * MIB);
             verifyFile(files.get(1), 2, 20 * MIB);
             verifyFile(firstFile, 0, 16 * MIB);
         }
@@ -247,7 +247,7 @@ class ShortCircuitTest {
         try (SpillSession session = openSession();
                 SpillSession other = openSession()) {
             SpillFile file = writeFile(session, 1, 36 * MIB);
-            assertThat(sumSegmentBytes()).isGreaterThan(30L * MIB);
+            assertThat(sumTaskFileBytes()).isGreaterThan(30L * MIB);
             assertThatThrownBy(() -> writeFile(setting.contains("user") ? other : session, 2, 5 * MIB))
                     .isInstanceOf(CapacityExceededException.class)
                     .hasMessageContaining(setting);
@@ -293,7 +293,7 @@ class ShortCircuitTest {
                         }
                     })
                     .isInstanceOf(CapacityExceededException.class);
-            assertThat(sumSegmentBytes()).isGreaterThan(100L * MIB);
+            assertThat(sumTaskFileBytes()).isGreaterThan(100L * MIB);
             assertThat(file.length()).isBetween(288L * MIB, (288L + 16) * MIB);
             try (SpillInputStream input = file.openAcknowledgedInputStream()) {
                 TestFiles.verifyNextBytes(input, 1, file.length());
@@ -312,8 +312,8 @@ class ShortCircuitTest {
             owner.kill();
             owner.start();
 
-            assertThat(sumSegmentBytes()).isGreaterThan(16L * MIB);
-            assertThat(owner.getMetric("LOCAL_MEMORY_BYTES")).isGreaterThan(sumSegmentBytes() - MIB);
+            assertThat(sumTaskFileBytes()).isGreaterThan(16L * MIB);
+            assertThat(owner.getMetric("LOCAL_MEMORY_BYTES")).isGreaterThan(sumTaskFileBytes() - MIB);
         } finally {
             task.destroyForcibly();
         }
@@ -330,11 +330,11 @@ class ShortCircuitTest {
             await().pollDelay(Duration.ofNanos(GrantRequest.VALIDITY_NANOS).plusSeconds(1))
                     .atMost(TIMEOUT)
                     .until(() -> InitialGrant.readFile(owner.getSocket()).bytes() < MIB / 8);
-            long ownBytes = sumSegmentBytes();
+            long ownBytes = sumTaskFileBytes();
 
             assertThatThrownBy(() -> writeFile(idle, 3, 32 * MIB)).isInstanceOf(CapacityExceededException.class);
 
-            assertThat(sumSegmentBytes() - ownBytes).isLessThan(MIB);
+            assertThat(sumTaskFileBytes() - ownBytes).isLessThan(MIB);
             verifyFile(first, 1, 4096);
         }
     }
@@ -344,7 +344,7 @@ class ShortCircuitTest {
         startCluster(builder -> builder.setting("quota.session-memory", "16m"));
         try (SpillSession session = openSession()) {
             verifyFile(writeFile(session, 1, 48 * MIB), 1, 48 * MIB);
-            assertThat(sumSegmentBytes()).isBetween(12L * MIB, 16L * MIB);
+            assertThat(sumTaskFileBytes()).isBetween(12L * MIB, 16L * MIB);
             await().atMost(TIMEOUT)
                     .until(() -> session.getStatistics().writtenBytes().localDisk() >= 30 * MIB);
         }
@@ -357,10 +357,10 @@ class ShortCircuitTest {
                 AdminClient admin = AdminClient.open(owner.getSocket())) {
             SpillFile file = writeFile(session, 1, 1_234_567);
             await().atMost(TIMEOUT).until(() -> owner.getStatusJson().contains("1234567"));
-            String name = listSegments().get(0).getName();
+            String name = listTaskFiles().get(0).getName();
             admin.endSession(
                     "%16s".formatted(name.substring(0, name.indexOf('-'))).replace(' ', '0'));
-            await().atMost(TIMEOUT).until(() -> listSegments().isEmpty());
+            await().atMost(TIMEOUT).until(() -> listTaskFiles().isEmpty());
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThatThrownBy(file::openInputStream)
                             .isInstanceOf(DataUnavailableException.class)
@@ -373,9 +373,10 @@ class ShortCircuitTest {
         startCluster(builder -> builder);
         try (SpillSession session = openSession()) {
             SpillFile file = writeFile(session, 1, MIB);
-            try (RandomAccessFile segment = new RandomAccessFile(listSegments().get(0), "rw")) {
-                segment.seek(500_000);
-                segment.write(~generateBytes(1, 500_000, 1)[0]);
+            try (RandomAccessFile taskFile =
+                    new RandomAccessFile(listTaskFiles().get(0), "rw")) {
+                taskFile.seek(500_000);
+                taskFile.write(~generateBytes(1, 500_000, 1)[0]);
             }
             for (int callBytes : new int[] {100, 100_000}) {
                 try (SpillInputStream input = file.openInputStream()) {
@@ -432,25 +433,25 @@ class ShortCircuitTest {
     }
 
     @Test
-    void freesSegmentsOfKilledTaskWhoseChildHasItsDescriptors() throws IOException {
+    void freesTaskFilesOfKilledTaskWhoseChildHasItsDescriptors() throws IOException {
         startCluster(builder -> builder);
-        List<RandomAccessFile> segments = new ArrayList<>();
+        List<RandomAccessFile> taskFiles = new ArrayList<>();
         NativeChild.killParent(
                 startTask(List.of(), "fork"),
                 () -> {
-                    for (File file : listSegments()) {
-                        segments.add(new RandomAccessFile(file, "r"));
+                    for (File file : listTaskFiles()) {
+                        taskFiles.add(new RandomAccessFile(file, "r"));
                     }
-                    assertThat(segments).isNotEmpty();
+                    assertThat(taskFiles).isNotEmpty();
                 },
                 () -> {
-                    assertThat(listSegments()).isEmpty();
-                    for (RandomAccessFile segment : segments) {
-                        assertThat(segment.length()).isZero();
+                    assertThat(listTaskFiles()).isEmpty();
+                    for (RandomAccessFile taskFile : taskFiles) {
+                        assertThat(taskFile.length()).isZero();
                     }
                 });
-        for (RandomAccessFile segment : segments) {
-            segment.close();
+        for (RandomAccessFile taskFile : taskFiles) {
+            taskFile.close();
         }
     }
 
@@ -462,7 +463,7 @@ class ShortCircuitTest {
         Files.write(tasks.resolve("1-2.secret-0"), new byte[MIB]);
         Files.createSymbolicLink(tasks.resolve("1-2.secret-1"), linkTarget);
         Commands.runCommand("mkfifo", tasks.resolve("1-2.secret-2"));
-        await().atMost(TIMEOUT).until(() -> listSegments().isEmpty());
+        await().atMost(TIMEOUT).until(() -> listTaskFiles().isEmpty());
         assertThat(linkTarget).hasContent("content");
     }
 
@@ -476,7 +477,7 @@ class ShortCircuitTest {
                 .isTrue();
         long startNanos = System.nanoTime();
         owner.resume();
-        await().atMost(TIMEOUT).until(() -> listSegments().isEmpty());
+        await().atMost(TIMEOUT).until(() -> listTaskFiles().isEmpty());
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(5));
     }
 
@@ -499,7 +500,7 @@ class ShortCircuitTest {
         return TaskProcess.startTask(prefix, System.getProperty("java.class.path"), owner.getSocket(), taskName);
     }
 
-    private List<File> listSegments() {
+    private List<File> listTaskFiles() {
         return List.of(owner.getDiskDirectory().resolve("tasks").toFile().listFiles());
     }
 
@@ -508,8 +509,8 @@ class ShortCircuitTest {
         return metrics.get("APPENDED_BYTES_TOTAL") - metrics.get("SHORT_CIRCUIT_BYTES_TOTAL");
     }
 
-    private long sumSegmentBytes() {
-        return listSegments().stream().mapToLong(File::length).sum();
+    private long sumTaskFileBytes() {
+        return listTaskFiles().stream().mapToLong(File::length).sum();
     }
 
     /** Only a slow call on the task's own files may have blocked it. */

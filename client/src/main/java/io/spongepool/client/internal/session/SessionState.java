@@ -28,7 +28,7 @@ public final class SessionState {
         this.userId = userId;
         this.processId = processId;
         randomBytes = RandomBytes.readBytes(6 * Long.BYTES);
-        String namePrefix = InitialGrant.formatSegmentPrefix(randomBytes.getLong(0), randomBytes.getLong(8))
+        String namePrefix = InitialGrant.formatTaskFilePrefix(randomBytes.getLong(0), randomBytes.getLong(8))
                 + Long.toHexString(randomBytes.getLong(32))
                 + Long.toHexString(randomBytes.getLong(40));
         store = new LocalStore(socket, namePrefix);

@@ -23,10 +23,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class SegmentCompactionTest {
+class TaskFileCompactionTest {
     /** The remaining files are read throughout, so some reads overlap the move of their pages. */
     @Test
-    void returnsSpaceOfDeletedFilesThatShareSegments(@TempDir Path directory) throws IOException {
+    void returnsSpaceOfDeletedFilesThatShareTaskFiles(@TempDir Path directory) throws IOException {
         try (LocalCluster cluster = LocalCluster.builder(directory)
                         .nodeCount(1)
                         .enableShortCircuit()
@@ -39,7 +39,7 @@ class SegmentCompactionTest {
             for (int seed = 0; seed < 800; seed++) {
                 files.put(seed, writeFile(session, seed, getLength(seed)));
             }
-            assertThat(sumSegmentBytes(node)).isGreaterThan(70L * MIB);
+            assertThat(sumTaskFileBytes(node)).isGreaterThan(70L * MIB);
             for (int seed = 0; seed < 800; seed++) {
                 if (seed % 10 != 0) {
                     files.remove(seed).delete();
@@ -49,7 +49,7 @@ class SegmentCompactionTest {
                     .pollInterval(Duration.ofMillis(1))
                     .until(() -> {
                         verifyFiles(files);
-                        return sumSegmentBytes(node) <= 32L * MIB;
+                        return sumTaskFileBytes(node) <= 32L * MIB;
                     });
             verifyFiles(files);
         }
@@ -65,7 +65,7 @@ class SegmentCompactionTest {
         return 50_000 + 131 * seed;
     }
 
-    private static long sumSegmentBytes(LocalNode node) {
+    private static long sumTaskFileBytes(LocalNode node) {
         return Stream.of(node.getDiskDirectory().resolve("tasks").toFile().listFiles())
                 .mapToLong(File::length)
                 .sum();

@@ -17,10 +17,10 @@ import org.slf4j.LoggerFactory;
  * A piece of one file's log, and the unit in which space is freed. Its head is a spill file, and its tail has the bytes
  * that the pool did not take. Buffers must be direct. Only reads and prefetches may be concurrent.
  */
-final class Segment {
+final class LogSegment {
     static final int MAX_BYTES = 32 << 20;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(Segment.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogSegment.class);
 
     /** The bytes that the block map refers to, and a range of the file that contains them. */
     int liveBytes;
@@ -43,7 +43,7 @@ final class Segment {
     private volatile boolean overflowRecorded;
 
     /** Creates a segment without a head. */
-    Segment(Storage storage) {
+    LogSegment(Storage storage) {
         this.storage = storage;
         tail = new LocalTail(storage);
         session = null;
@@ -51,7 +51,7 @@ final class Segment {
         writer = null;
     }
 
-    Segment(Storage storage, SharedSession session, SpillFile head) throws IOException {
+    LogSegment(Storage storage, SharedSession session, SpillFile head) throws IOException {
         this.storage = storage;
         this.session = session;
         this.head = head;
