@@ -63,7 +63,17 @@ simulator (3.59x against 3.60x) and added small write-backs on lenders, so it wa
 
 ## Sudden growth on eight machines
 
-The set-up and the new design's figures are in docs/memory.md. Release 0.1.0 in the same run with unlimited growth: the kernel
+Eight virtual machines had 2 cores, 8 GiB and a
+150 MiB/s disk each. While three tasks spilled 10 GiB each, a process on every machine took all but 800 MiB of the memory.
+No process was killed and no data was lost. Each row is one run, and the ranges cover the machines.
+
+| Growth | Stalled on memory (`/proc/pressure/memory`) | Off its core, for any reason |
+|---|---|---|
+| 100 MiB/s | 0 to 1.3 s | 0 to 3.3 s |
+| 1 GiB/s | 0.2 to 2.3 s | 0 to 7.6 s |
+| Unlimited (up to 3 GiB/s on these machines) | 0.1 to 2.2 s | 0.1 to 5.5 s |
+
+Release 0.1.0 in the same run with unlimited growth: the kernel
 killed all eight nodes, and then the growing process on the three machines with tasks, whose tmpfs it could not free. The other
 five processes stalled for 15 to 41 s.
 

@@ -52,9 +52,23 @@ Two more wrong guesses:
 - On 500 nodes, memory was released everywhere, while the demanding task used 48 holders: it had 23% of its bytes in memory. Multiplying the
   demand by the cluster's size over the working sets gave 68%.
 - A session first counted as short of memory only if no clean copy was possible. On real nodes, one holder had 48 MiB left and the disk
-  was too fast for clean copies, so the second tenant got nothing in five runs. The placement's result now decides; the manual has the peak's figures after that change.
+  was too fast for clean copies, so the second tenant got nothing in five runs. The placement's result now decides; the figures below are from after that change.
 
 With one tenant, four seeds have the same event digests as before, and `peak` on 15 nodes the same figures.
+
+## Measurements
+
+On six nodes with 384 MiB each and a fast disk, one user stored 3.5 GiB, and another then wrote 768 MiB in about 1.3 s. That task
+had 39 to 68% of its bytes in memory in four runs, against 85% alone and 5% as the first user. A share takes about 0.7 s to arrive.
+
+In the [simulator](../../docs/simulator.md), 300 tasks on 500 nodes that start at the same moment exceed a memory limit by 1.5% and a total limit by 3.7%
+(`TenantTest`). These are the seconds of the slowest 1% of tasks on 50 nodes, one run each:
+
+| Scenario | 1 tenant | 30 tenants |
+|---|---|---|
+| `peak`, with hints | 27.2 | 27.1 |
+| `peak`, without hints | 29.5 | 29.4 |
+| `peak-4tb`, with hints | 37.4 | 37.1 |
 
 ## Open
 
