@@ -1,7 +1,7 @@
 # From 20 to 1,000 real nodes
 
 **Problem.** The simulator shows flat per-node costs, but has no TLS handshakes, JIT compiler or shared links.
-docs/scaling.md has the set-up and the results. This entry has what went wrong on the way, and the next limits. The first runs
+docs/scaling.md has the current results. This entry has what went wrong on the way, and the next limits. The first runs
 with 1,000 nodes used the core of 8688800 (the first two, that of 81539e7); the smaller ones used earlier builds.
 
 ## Coordination between hosts
@@ -76,7 +76,7 @@ so we left it alone. Fewer reports would make hints older, and `cluster.report-i
 
 ## Version 0.2.0 on 1,000 nodes
 
-The node of 0ba9d7b ran on 200 VMs with 5 cores; docs/scaling.md has the set-up. The VM budget allowed one run of each scenario, in this
+The node of 0ba9d7b ran on 200 VMs with 5 cores, whose five nodes shared a link of 1 Gbit/s. The VM budget allowed one run of each scenario, in this
 order, and one minute of `scale-churn` instead of ten. None had an error or a mismatch. The first two had uncapped links.
 
 | Run | Slowest 1%, s | Mean, s | Longest call, s | Placements a second | Busiest lender | Core-s/GiB | Busy cores: median, busiest host |
@@ -95,6 +95,8 @@ order, and one minute of `scale-churn` instead of ten. None had an error or a mi
 - The paced rate fell from 26,500 because owners now keep 17% of the bytes in local memory, and because the divisor includes 8 s in which
   the last attempts ended. Mean resident memory of a node, every 10 s under load: 109.7, 111.0, 109.8, 110.4, 111.3 and 107.7 MiB.
   No chunk or session remained 7 s after the last attempt, when the benchmark first checks.
+- Local files took 73.7 s for `scale` and 112.2 s for `scale-peak`, so the speedups are 6.4 and 3.4.
+- In the last run, both faults came 10 s into the peak. Other processes had all idle memory of 70 lenders within 1.2 s, and nothing was killed.
 - The destroyed VM had three lenders and two owners. Stripes were degraded for at most 7.5 s on any host, and its owners' chunks were gone
   60 s after the fault. Its result file was lost, so we renumbered the other 199 for `--merge`.
 
@@ -110,4 +112,48 @@ A rehearsal with 60 nodes of df61a35 on 12 VMs with 4 cores gave 12.6 s for `sca
 `scale-peak` and `scale-churn`? What do a tracker and a node cost? One machine with 32 cores cannot answer it: 1,000 idle nodes take 90 GiB
 and 11 cores, and the peak kept about 600 cores busy. The simulator has no TLS handshakes, JIT compiler or kernel.
 
-**Plan.** One run of each on 100 VMs with 8 cores and ten nodes, after a rehearsal of the scripts on three.
+**Answer.** No run had an error or a mismatch, but **both targets are missed, and both figures are worse than 0.2.0's**. `scale-peak` took 59.0 s, a speedup of 1.9
+where the target is 4.5. `scale-churn` placed 34,300 chunks a second, where the target is 60,400. The cores limited both runs: the hypervisors withheld up to 5.7 of a VM's 8.
+**Announced writes were not tested**, since these scenarios give no size hints. A third run with hints had not ended when the VM budget for this question was spent. All tasks had one tenant.
+
+One run of each with ae5bff45, on 100 VMs with 8 cores, seven lenders and three owners. `scale-churn` ran first, for 15 s, with no compute limit, reading 1%, on uncapped links. For `scale-peak`, a VM's link had
+2 Gbit/s, which is the same rate for each node as before. Local files were not timed again.
+
+| | `scale-peak`, 0.2.0 | 0.3.0 | `scale-churn`, 0.2.0 | 0.3.0 |
+|---|---|---|---|---|
+| Cores | 1,000 | 800 | 1,000 | 800 |
+| Slowest 1%; mean task, s | 32.6; 18.6 | **59.0**; 24.0 | 4.6; 1.55 | 7.8; 2.13 |
+| Longest call, s | 2.2 | 2.2 | 1.0 | 1.1 |
+| Placements a second, until the last task's end | 14,196 | 7,775 | 60,379 | **34,329** |
+| Busiest lender over the mean | 1.17 | 1.33 | 1.23 | 1.45 |
+| Core-seconds for each GiB | 41 | 50 | 17 | 22 |
+| Withheld cores of a VM, in the first 20 or 15 s: median, 90%, most | not recorded | 1.1, 3.4, 5.3 | not recorded | 1.7, 4.0, 5.7 |
+
+### Where the time goes
+
+The limit of `scale-peak` is 11.6 s. Writing ended at 13.6, 19.7 and 49.6 s for half, 90% and all of the tasks, and the tasks at 23.8, 33.1 and 65.4 s. So the tail is half of the run.
+Until the 90% mark, the disks were 44 to 47% busy. Tasks were blocked by their own link (30%), a holder's link (22%), their node's CPU (21%), their disk (18%) and their turn (7%).
+The five last tasks ran on VMs that lost 3.9 to 5.5 cores.
+
+| Cores withheld from the task's VM | Under 0.5 | To 1 | To 2 | To 3 | More |
+|---|---|---|---|---|---|
+| `scale-peak`: VMs | 28 | 16 | 30 | 11 | 15 |
+| Slowest three; mean task, s | 32.7; 20.5 | 30.4; 20.2 | 32.1; 22.5 | 35.0; 26.0 | 59.0; 35.9 |
+| `scale-churn`: VMs | 13 | 16 | 30 | 21 | 20 |
+| Placements a second for each VM | 611 | 604 | 517 | 395 | 233 |
+
+- **Slow VMs also delay their rack**, whose owners place chunks on them. The three racks that lost 0.9 to 1.1 cores on average have slowest tasks of 26.5 to 27.8 s, and means of 18.9 to 20.0 s.
+  That is no better than 0.2.0's mean, so the run shows no gain either.
+- **The placement rate includes a tail.** The attempts stop starting at 15 s, and the last ended at 22 s on a slow VM. In proportion to the appended bytes, the first 15 s had 46,900 a second.
+  The lenders' disks were then 91% busy, at 77% of their rate, so faster cores alone would probably not restore 60,400. No control ran on these VMs; **a regression is not excluded**.
+- **Connections to overloaded VMs failed** 213 times in `scale-peak`, 121 of them on the 15 slowest. The logs that we kept show TCP timeouts and payloads that stalled for 5 s. Owners hedged 5.5% of their puts, rebuilt 1% of the bytes and repaired
+  101 chunks; stripes were degraded for at most 14 s. One payload socket was refused for an unknown token, whose cause we did not find.
+- Of 2,089 attempts in `scale-churn`, 192 were killed, and the nodes ended exactly as many sessions. No chunk remained after either run.
+
+**A wrong guess.** A rehearsal with 30 nodes on three such VMs took 22.2 s for `scale-peak` and placed 566 chunks a second for each VM, with half of the cores idle. We took that for enough slack.
+But the slowest 1% of 300 tasks runs on the worst of 100 VMs, and a withheld core stalls its threads even while other cores are idle. The runs also took 95 to 140 s instead of 75, which cost us the third.
+
+### A tracker's and a node's cost
+
+docs/scaling.md has the table. The trackers were also lenders. An idle tracker took 5.5 to 9.8% of a core, against 3.9 to 8.8% for 0.1.0, and 16 to 23% with a report every second.
+For the first minute after the start, a tracker had up to 2,006 connections, which fell to about 1,030 after the idle timeout. An owner had up to 339, where 0.1.0 had 119. Two nodes that exchange chunks now use two sockets.
