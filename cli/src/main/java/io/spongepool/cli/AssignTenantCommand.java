@@ -15,7 +15,8 @@ final class AssignTenantCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "TENANT", description = "KIND:NAME, such as team:search.")
     String tenant = "";
 
-    @Parameters(index = "1", paramLabel = "PID", description = "A running process on this machine, such as $$.")
+    // picocli prints "$$" as "$".
+    @Parameters(index = "1", paramLabel = "PID", description = "A running process on this machine, such as $$$$.")
     int processId;
 
     @Override

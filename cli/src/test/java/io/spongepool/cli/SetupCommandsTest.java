@@ -21,6 +21,11 @@ final class SetupCommandsTest {
     Path directory;
 
     @Test
+    void helpPrintsShellVariableOfProcessId() throws Exception {
+        assertThat(readOutput("assign-tenant", "--help")).contains("such as $$.");
+    }
+
+    @Test
     void initKeepsExistingFiles() throws Exception {
         readOutput(
                 "init",
