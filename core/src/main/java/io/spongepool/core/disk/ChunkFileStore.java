@@ -349,6 +349,11 @@ public final class ChunkFileStore implements DiskStore {
         context.writer.setMirrorBytes(bytes);
     }
 
+    /** Makes refusals wait for a sample that shows the deletion of {@code bytes} in the node's other files. */
+    public void expectFreedBytes(long bytes) {
+        context.spacesById.values().forEach(space -> space.recordDelete(bytes));
+    }
+
     /** Returns the part of the size cap that no file occupies, or minus the excess. */
     public long getBytesBelowCap() {
         return context.writer.getUnoccupiedBytes();

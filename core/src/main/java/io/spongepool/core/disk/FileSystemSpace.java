@@ -154,7 +154,7 @@ final class FileSystemSpace {
         });
     }
 
-    private void recordDelete(long bytes) {
+    void recordDelete(long bytes) {
         lastDeleteNanos = context.getNanos();
         firstDeleteNanos = expectedBytes == 0 ? lastDeleteNanos : firstDeleteNanos;
         expectedBytes = Math.max(expectedBytes, usableBytes) + bytes;

@@ -39,6 +39,7 @@ final class DiskMirror {
     private record Change(Action action, @Nullable ByteBuf data, long startNanos) {}
 
     private final Path publishedPath;
+    private final long minFreeBytes;
     private final ByteBufAllocator allocator;
     private final Executor executor;
 
@@ -47,15 +48,20 @@ final class DiskMirror {
 
     private volatile @Nullable IOException failure;
     private volatile boolean published;
+    private volatile long spareBytes;
 
     // Only the mirror's thread uses these.
     private final Map<String, Long> dirtyBytesByName = new HashMap<>();
     private long dirtyBytes;
     private Path path;
 
-    /** {@code preparation} must create the parent of {@code publishedPath}, or reject it. */
-    DiskMirror(Path publishedPath, ByteBufAllocator allocator, Action preparation) {
+    /**
+     * {@code preparation} must create the parent of {@code publishedPath}, or reject it. Copies of chunks leave {@code minFreeBytes}
+     * of the file system free.
+     */
+    DiskMirror(Path publishedPath, long minFreeBytes, ByteBufAllocator allocator, Action preparation) {
         this.publishedPath = publishedPath;
+        this.minFreeBytes = minFreeBytes;
         this.allocator = allocator;
         path = DiskMirrorNames.getIncompletePath(publishedPath);
         executor = ThreadPools.createDiskPool("disk-mirror", 1, publishedPath.resolveSibling(""));
@@ -63,6 +69,7 @@ final class DiskMirror {
             preparation.run();
             DiskMirrorNames.createDirectory(path);
         });
+        sampleSpace();
     }
 
     Path getPublishedPath() {
@@ -117,6 +124,16 @@ final class DiskMirror {
         enqueue(() -> {
             var unused = Files.size(path.resolve(name));
         });
+    }
+
+    /** Updates {@link #getSpareBytes} after the queued changes. */
+    void sampleSpace() {
+        enqueue(() -> spareBytes = path.toFile().getUsableSpace() - minFreeBytes);
+    }
+
+    /** Returns the free space above {@code minFreeBytes} at the last sample, or minus the shortfall. */
+    long getSpareBytes() {
+        return spareBytes;
     }
 
     /** Gives the directory the name under which a start restores it. */

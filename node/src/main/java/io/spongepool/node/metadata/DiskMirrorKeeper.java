@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +24,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Chooses the disk of the {@link DiskMirror}, and replaces a mirror that fails. */
+/** Chooses the disk of the {@link DiskMirror}, and replaces a mirror that fails or has no room for copies of chunks. */
 public final class DiskMirrorKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMirrorKeeper.class);
     private static final Duration MAX_LAG = Duration.ofSeconds(2);
     private static final Duration DIRECTORY_RETRY_DELAY = Duration.ofSeconds(10);
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Copies of chunks leave this much above the reserve, so that they are deleted before placed chunks lack the room. */
+    private static final long RESERVE_MARGIN_BYTES = 32 << 20;
 
     /** An idle mirror is checked in one of this many updates, to limit an idle node's wake-ups. */
     private static final int UPDATES_PER_CHECK = 8;
@@ -39,7 +43,7 @@ public final class DiskMirrorKeeper {
      *
      * @param diskDirectories lists the working ones without blocking
      * @param socketDirectory the last choice, which is created on demand
-     * @param reserveBytes what a file system should keep free; the mirror takes it only if no other has room
+     * @param reserveBytes what a file system should keep free; the log takes it only if no other has room
      * @param mirrorBytes the room that the mirror needs at its start
      */
     public record Locations(
@@ -61,6 +65,10 @@ public final class DiskMirrorKeeper {
     private final Set<Path> fullParents = ConcurrentHashMap.newKeySet();
 
     private @Nullable DiskMirror current;
+
+    /** A mirror on another disk, which replaces {@link #current} once its directory exists. */
+    private @Nullable DiskMirror successor;
+
     private long updateCount;
     private boolean mayHaveOlderMirrors = true;
     private volatile @Nullable IOException lastFailure;
@@ -95,10 +103,13 @@ public final class DiskMirrorKeeper {
         if (current != null) {
             checkMirror(current);
         }
-        if (current == null) {
+        if (successor != null) {
+            checkSuccessor(successor, writer);
+        } else if (current == null) {
             startMirror(writer);
         } else if (++updateCount % UPDATES_PER_CHECK == 0) {
             core.execute(writer::checkMirror);
+            startSuccessorIfFull(current);
         }
     }
 
@@ -118,24 +129,78 @@ public final class DiskMirrorKeeper {
 
     /** An outdated mirror is better than none, so it stays until its successor is published. */
     private void checkMirror(DiskMirror mirror) {
-        boolean slow = mirror.getLag().compareTo(MAX_LAG) > 0;
-        if (slow) {
-            mirror.stop(new IOException("the disk does not keep up with the writes"));
-        }
-        IOException failure = mirror.getFailure();
+        IOException failure = detectFailure(mirror);
         Path path = mirror.getPublishedPath();
         if (failure != null) {
-            LOG.debug("The mirror in {} has stopped", path, failure);
             current = null;
-            failuresByParent.put(
-                    path.resolveSibling(""),
-                    new FailedMirror(mirror, System.nanoTime() + (slow ? 0 : DIRECTORY_RETRY_DELAY.toNanos())));
             lastFailure = failure;
         } else if (mirror.isPublished() && mayHaveOlderMirrors) {
             LOG.debug("The disk mirror is in {}", path);
             lastFailure = null;
             deleteOlderMirrors(DiskMirrorNames.getCreationMicros(path));
         }
+    }
+
+    /** Stops {@code mirror} if it lags. Returns why it has stopped, and records that for its disk. */
+    private @Nullable IOException detectFailure(DiskMirror mirror) {
+        boolean slow = mirror.getLag().compareTo(MAX_LAG) > 0;
+        if (slow) {
+            mirror.stop(new IOException("the disk does not keep up with the writes"));
+        }
+        IOException failure = mirror.getFailure();
+        if (failure != null) {
+            LOG.debug("The mirror in {} has stopped", mirror.getPublishedPath(), failure);
+            failuresByParent.put(
+                    mirror.getPublishedPath().resolveSibling(""),
+                    new FailedMirror(mirror, System.nanoTime() + (slow ? 0 : DIRECTORY_RETRY_DELAY.toNanos())));
+        }
+        return failure;
+    }
+
+    /** A disk with room for under an eighth of staging is full. It keeps the log until another has room for all of it. */
+    private void startSuccessorIfFull(DiskMirror mirror) {
+        Path fullParent = mirror.getPublishedPath().resolveSibling("");
+        if (mirror.getSpareBytes() > locations.mirrorBytes() / 8 || !mirror.isPublished()) {
+            return;
+        }
+        long requiredBytes = locations.reserveBytes() + RESERVE_MARGIN_BYTES + locations.mirrorBytes();
+        List<Path> parents = locations.diskDirectories().get();
+        successor = parents.stream()
+                .filter(parent -> parents.contains(fullParent) && !parent.equals(fullParent) && mayStartMirror(parent))
+                .min(Comparator.comparing(
+                        failuresByParent::get,
+                        Comparator.nullsFirst(Comparator.comparingLong(FailedMirror::retryNanos))))
+                .map(parent -> createMirror(parent, () -> {
+                    if (!DirectoryLock.hasLockFile(parent) || parent.toFile().getUsableSpace() < requiredBytes) {
+                        throw new IOException(parent + " is not mounted, or lacks " + requiredBytes + " free bytes");
+                    }
+                }))
+                .orElse(null);
+    }
+
+    private void checkSuccessor(DiskMirror mirror, DiskMirrorWriter target) {
+        // A mirror that is idle and has not failed afterwards has its directory.
+        boolean idle = !mirror.isBusy();
+        if (detectFailure(mirror) != null) {
+            successor = null;
+        } else if (idle) {
+            successor = null;
+            if (current != null) {
+                current.stop(new IOException("its disk is full"));
+            }
+            activateMirror(mirror, diskSite, target);
+        }
+    }
+
+    private DiskMirror createMirror(Path parent, DiskMirror.Action preparation) {
+        return new DiskMirror(
+                names.createName(parent), locations.reserveBytes() + RESERVE_MARGIN_BYTES, allocator, preparation);
+    }
+
+    private void activateMirror(DiskMirror mirror, DiskMirrorWriter.Site site, DiskMirrorWriter target) {
+        mayHaveOlderMirrors = true;
+        current = mirror;
+        core.execute(() -> target.setMirror(mirror, site));
     }
 
     private boolean mayStartMirror(Path parent) {
@@ -148,12 +213,10 @@ public final class DiskMirrorKeeper {
     private void startMirror(DiskMirrorWriter target) {
         for (Path parent : listParents()) {
             if (mayStartMirror(parent)) {
-                DiskMirror mirror = new DiskMirror(names.createName(parent), allocator, () -> prepareParent(parent));
-                mayHaveOlderMirrors = true;
-                current = mirror;
-                core.execute(() -> target.setMirror(
-                        mirror,
-                        parent.equals(locations.socketDirectory()) ? DiskMirrorWriter.Site.BESIDE_SOCKET : diskSite));
+                activateMirror(
+                        createMirror(parent, () -> prepareParent(parent)),
+                        parent.equals(locations.socketDirectory()) ? DiskMirrorWriter.Site.BESIDE_SOCKET : diskSite,
+                        target);
                 return;
             }
         }

@@ -43,10 +43,13 @@ public final class DiskMirrorWriter {
     /** The mirror may exceed {@code disk.size} by this much. Its log counts in multiples of it. */
     private static final int CAP_TOLERANCE_BYTES = 512 << 10;
 
-    /** The limit {@code disk.size}. */
-    public interface SizeCap {
+    /** The accounting of the disk store, whose cap is {@code disk.size}. */
+    public interface DiskAccounting {
         /** Counts {@code logBytes} in place of the previous value, and returns the bytes below the cap, or minus the excess. */
         long chargeLog(long logBytes);
+
+        /** Reports a deletion that makes room for placed chunks, so that no write is refused before the free space shows it. */
+        void expectFreedBytes(long bytes);
     }
 
     /** Where a mirror is. */
@@ -87,7 +90,7 @@ public final class DiskMirrorWriter {
 
     private final MappedMetadataLog log;
     private final MappedMemoryStore staging;
-    private final SizeCap sizeCap;
+    private final DiskAccounting accounting;
     private final Scheduler scheduler;
     private final LocalChunkTable stagedChunks = StagedChunk.createTable();
     private final Map<SessionId, Long> lastWriteNanos = new HashMap<>();
@@ -97,8 +100,9 @@ public final class DiskMirrorWriter {
     private int remainingPassBytes;
 
     /** Create it before {@code log} is replayed. */
-    public DiskMirrorWriter(MappedMetadataLog log, MappedMemoryStore staging, SizeCap sizeCap, Scheduler scheduler) {
-        this.sizeCap = sizeCap;
+    public DiskMirrorWriter(
+            MappedMetadataLog log, MappedMemoryStore staging, DiskAccounting accounting, Scheduler scheduler) {
+        this.accounting = accounting;
         this.log = log;
         this.staging = staging;
         this.scheduler = scheduler;
@@ -110,11 +114,12 @@ public final class DiskMirrorWriter {
         runPass();
     }
 
-    /** Stops the mirror if its log was removed, and deletes the copies for which the size cap has no room. */
+    /** Stops the mirror if its log was removed, and deletes the copies for which the size cap or the file system has no room. */
     void checkMirror() {
         if (progress != null && progress.committed) {
             progress.mirror.checkFile(DiskMirror.LOG_NAMES.get(progress.nameIndex));
             if (progress.copiedBytes > 0) {
+                progress.mirror.sampleSpace();
                 schedulePass(0);
             }
         }
@@ -127,6 +132,7 @@ public final class DiskMirrorWriter {
         boolean complete = false;
         while (current != null && current.mirror.waitUntilIdle(deadlineNanos) && !complete) {
             copyChanges(current, true);
+            current.mirror.sampleSpace();
             complete = remainingPassBytes > 0 || current.mirror.getFailure() != null;
         }
     }
@@ -152,8 +158,11 @@ public final class DiskMirrorWriter {
             progress = null;
         } else if (current.mirror.isBusy()) {
             schedulePass(BACKLOG_INTERVAL_NANOS);
-        } else if (!copyChanges(current, false)) {
-            schedulePass(remainingPassBytes > 0 ? INTERVAL_NANOS : BACKLOG_INTERVAL_NANOS);
+        } else {
+            if (!copyChanges(current, false)) {
+                schedulePass(remainingPassBytes > 0 ? INTERVAL_NANOS : BACKLOG_INTERVAL_NANOS);
+            }
+            current.mirror.sampleSpace();
         }
     }
 
@@ -162,13 +171,14 @@ public final class DiskMirrorWriter {
         Map<StagedChunk, Integer> lengths = StagedChunk.listLengths(stagedChunks);
         recordWrites(lengths);
         remainingPassBytes = MAX_PASS_BYTES;
-        long roomBytes = updateSizeCap(current);
-        if (roomBytes < 0
+        long capRoomBytes = updateSizeCap(current);
+        if (capRoomBytes < 0
                 && current.site == Site.DISK_WITH_FALLBACK
                 && log.getActiveFile().getLength() > CAP_TOLERANCE_BYTES) {
             current.mirror.stop(new IOException("the metadata log has no room within disk.size"));
             return true;
         }
+        long roomBytes = Math.min(capRoomBytes, current.copiedBytes + current.mirror.getSpareBytes());
         boolean chunksComplete = true;
         for (Map.Entry<SessionId, List<StagedChunk>> entry :
                 listUncopiedChunks(current, lengths).entrySet()) {
@@ -183,7 +193,11 @@ public final class DiskMirrorWriter {
         // The mirror's log no longer names the chunks that have left staging. The others yield to placed chunks.
         for (StagedChunk chunk : List.copyOf(current.copiedLengths.keySet())) {
             if (!lengths.containsKey(chunk) || current.copiedBytes > roomBytes) {
-                current.copiedBytes -= roundToBlocks(requireNonNull(current.copiedLengths.remove(chunk)));
+                long freedBytes = roundToBlocks(requireNonNull(current.copiedLengths.remove(chunk)));
+                if (current.copiedBytes > roomBytes) {
+                    accounting.expectFreedBytes(freedBytes);
+                }
+                current.copiedBytes -= freedBytes;
                 current.mirror.deleteFile(chunk.formatFileName());
             }
         }
@@ -197,12 +211,12 @@ public final class DiskMirrorWriter {
     /** Returns the space that the copies of chunks may take. It is negative if the log has no room either. */
     private long updateSizeCap(Progress current) {
         if (current.site != Site.BESIDE_SOCKET) {
-            long belowCapBytes = sizeCap.chargeLog(log.getActiveFile().getLength() & -CAP_TOLERANCE_BYTES);
+            long belowCapBytes = accounting.chargeLog(log.getActiveFile().getLength() & -CAP_TOLERANCE_BYTES);
             return Math.min(belowCapBytes, Long.MAX_VALUE / 2) + CAP_TOLERANCE_BYTES;
         }
         // Until then the room stays reserved, for a return to a disk directory.
         if (current.mirror.isPublished()) {
-            sizeCap.chargeLog(0);
+            accounting.chargeLog(0);
         }
         return Long.MAX_VALUE;
     }

@@ -76,10 +76,6 @@ public record NodeStores(
         MappedMemoryStore reservedMemory = MappedMemoryStore.openReserved(reservedFiles, runtime.workers(), core);
         memoryFiles.deleteUnusedMirrors();
         logMirrorLocation(mirror);
-        DiskMirrorWriter.SizeCap sizeCap = logBytes -> {
-            disk.setMirrorBytes(logBytes);
-            return disk.getBytesBelowCap();
-        };
         DiskMirrorKeeper diskMirror = new DiskMirrorKeeper(
                 memoryFiles,
                 new DiskMirrorKeeper.Locations(
@@ -88,7 +84,7 @@ public record NodeStores(
                         config.get(Settings.DISK_RESERVE),
                         config.getStagingBytes()),
                 config.get(Settings.MIRROR_USE_DISKS)
-                        ? new DiskMirrorWriter(metadataLog, staging, sizeCap, core)
+                        ? new DiskMirrorWriter(metadataLog, staging, new MirrorAccounting(disk), core)
                         : null,
                 core,
                 mirror.sharesTmpfs(),
@@ -105,6 +101,19 @@ public record NodeStores(
                 reservedFiles,
                 reservedMemory,
                 diskMirror);
+    }
+
+    private record MirrorAccounting(ChunkFileStore disk) implements DiskMirrorWriter.DiskAccounting {
+        @Override
+        public long chargeLog(long logBytes) {
+            disk.setMirrorBytes(logBytes);
+            return disk.getBytesBelowCap();
+        }
+
+        @Override
+        public void expectFreedBytes(long bytes) {
+            disk.expectFreedBytes(bytes);
+        }
     }
 
     private static void logMirrorLocation(MirrorLocation mirror) {

@@ -20,6 +20,7 @@ import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TierBytes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ class DiskMirrorWriterTest {
     private final StoreDriver driver = new StoreDriver();
     private final List<Runnable> timers = new ArrayList<>();
     private long nowNanos;
+    private long freedBytes;
+    private long minFreeBytes;
     private long capBytes = Long.MAX_VALUE;
 
     @TempDir(factory = TmpfsDirectoryFactory.class)
@@ -54,7 +57,18 @@ class DiskMirrorWriterTest {
         log = MappedMetadataLog.open(directory, 0);
         staging = MappedMemoryStore.openLocal(directory, driver.workers, driver.core);
         staging.finishRestore();
-        writer = new DiskMirrorWriter(log, staging, logBytes -> capBytes - logBytes, new Scheduler() {
+        DiskMirrorWriter.DiskAccounting accounting = new DiskMirrorWriter.DiskAccounting() {
+            @Override
+            public long chargeLog(long logBytes) {
+                return capBytes - logBytes;
+            }
+
+            @Override
+            public void expectFreedBytes(long bytes) {
+                freedBytes += bytes;
+            }
+        };
+        writer = new DiskMirrorWriter(log, staging, accounting, new Scheduler() {
             @Override
             public long getNanos() {
                 return nowNanos;
@@ -144,6 +158,7 @@ class DiskMirrorWriterTest {
         capBytes = 0;
         runPass();
         assertThat(listCopies()).isEmpty();
+        assertThat(freedBytes).isEqualTo(2L * MIB);
         assertThat(mirror.getFailure()).isNull();
 
         for (int sequence = 0; sequence < 60_000 && log.canGrow(); sequence++) {
@@ -154,10 +169,25 @@ class DiskMirrorWriterTest {
     }
 
     @Test
+    void copiesOnlyLogIntoReserve() throws IOException {
+        minFreeBytes = Files.getFileStore(disk).getTotalSpace();
+        startMirror();
+        stageChunk(1, 0, MIB);
+        log.append(SampleRecords.createCopyStored(0));
+
+        for (int count = 0; count < 10; count++) {
+            runPass();
+        }
+
+        assertThat(listCopies()).isEmpty();
+        assertThat(countMirroredHeldChunks()).isOne();
+    }
+
+    @Test
     void neverWaitsForHungDisk() throws InterruptedException {
         CompletableFuture<Void> diskResumed = new CompletableFuture<>();
         UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
-        mirror = new DiskMirror(disk.resolve("published"), allocator, diskResumed::join);
+        mirror = new DiskMirror(disk.resolve("published"), minFreeBytes, allocator, diskResumed::join);
         writer.setMirror(mirror, DiskMirrorWriter.Site.DISK_WITH_FALLBACK);
 
         for (int index = 0; index < 40; index++) {
@@ -175,7 +205,7 @@ class DiskMirrorWriterTest {
     }
 
     private void startMirror() {
-        mirror = new DiskMirror(disk.resolve("published"), ByteBufAllocator.DEFAULT, () -> {});
+        mirror = new DiskMirror(disk.resolve("published"), minFreeBytes, ByteBufAllocator.DEFAULT, () -> {});
         waitUntilMirrorIsIdle();
         writer.setMirror(mirror, DiskMirrorWriter.Site.DISK_WITH_FALLBACK);
         waitUntilMirrorIsIdle();
