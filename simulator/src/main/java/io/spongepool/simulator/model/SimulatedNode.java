@@ -275,7 +275,7 @@ public final class SimulatedNode implements EventLog {
     }
 
     public NodeStatus getStatus() {
-        return requireNonNull(core).getAdminService().getStatus();
+        return process.callWithoutCrashPoints(requireNonNull(core).getAdminService()::getStatus);
     }
 
     @Override

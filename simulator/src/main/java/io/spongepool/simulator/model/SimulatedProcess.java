@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process: its executor, which can be paused or killed, and its payload references. */
@@ -73,6 +74,15 @@ public final class SimulatedProcess implements Scheduler, PayloadProcessor {
     /** Makes the process die within a task, just before or after the given log append or send from now. */
     public void scheduleCrash(int crashPointCount) {
         remainingCrashPoints = crashPointCount;
+    }
+
+    /** An observer's call runs outside a task, so nothing would catch a crash at a send within {@code query}. */
+    <T> T callWithoutCrashPoints(Supplier<T> query) {
+        int savedCount = remainingCrashPoints;
+        remainingCrashPoints = 0;
+        T result = query.get();
+        remainingCrashPoints = savedCount;
+        return result;
     }
 
     void reachCrashPoint() {
