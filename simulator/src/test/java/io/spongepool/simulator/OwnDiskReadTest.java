@@ -66,6 +66,41 @@ class OwnDiskReadTest extends MergeTestBase {
     }
 
     @Test
+    void readsTheCleanCopiesOfChunksThatAreCorruptOnTheDisk() {
+        Merge merge = startMergeWithLoadedChunks();
+
+        nodes.get(0).dataLossAllowedUntilNanos = Long.MAX_VALUE;
+        nodes.get(0).disk.corruptSlots(1);
+
+        merge.awaitEnd();
+        assertThat(getMetric(Metric.CORRUPT_CHUNKS_TOTAL)).isPositive();
+    }
+
+    @Test
+    void readsTheDiskForCorruptCleanCopies() {
+        Merge merge = startMergeWithLoadedChunks();
+
+        nodes.forEach(node -> node.cleanCopies.corruptSlots(1));
+
+        merge.awaitEnd();
+        assertThat(getMetric(Metric.CORRUPT_CHUNKS_TOTAL)).isPositive();
+    }
+
+    @Test
+    void waitsForPausedHoldersOfCleanCopiesAfterTheDiskHasFailed() {
+        Merge merge = startMergeWithLoadedChunks();
+
+        nodes.get(0).dataLossAllowedUntilNanos = Long.MAX_VALUE;
+        nodes.get(0).disk.failing = true;
+        nodes.get(2).process.setPaused(true);
+        queue.runFor(3 * SECOND);
+        nodes.get(2).process.setPaused(false);
+
+        merge.awaitEnd();
+        assertThat(getMetric(Metric.FAILED_READS_TOTAL)).isZero();
+    }
+
+    @Test
     void doesNotUseTheDiskForAReaderThatComputes() {
         createCopiedMerge(10).start(CHUNK_BYTES, MILLISECOND).awaitEnd();
 

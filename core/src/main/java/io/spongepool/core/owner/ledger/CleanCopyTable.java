@@ -143,14 +143,17 @@ public final class CleanCopyTable {
     }
 
     public boolean hasCopy(Chunk chunk) {
+        return findCopy(chunk) != null;
+    }
+
+    public @Nullable Copy findCopy(Chunk chunk) {
         Group group = groups.get(chunk.getFile());
-        return group != null && group.copies().containsKey(chunk);
+        return group == null ? null : group.copies().get(chunk);
     }
 
     /** Returns the copy of {@code chunk} if it is expected to be read sooner than the disk. */
     public @Nullable Copy findReadableCopy(Chunk chunk) {
-        Group group = groups.get(chunk.getFile());
-        Copy copy = group == null ? null : group.copies().get(chunk);
+        Copy copy = findCopy(chunk);
         if (copy == null || unansweredPuts.contains(copy)) {
             return null;
         }

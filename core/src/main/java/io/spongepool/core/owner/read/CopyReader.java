@@ -99,6 +99,15 @@ public final class CopyReader {
         readCurrentCopy(range, () -> tryCancel(waiters, completion), completion);
     }
 
+    /** Reads only the clean copy, however slow its holder is. Returns false, and never calls {@code callback}, if there is none. */
+    boolean tryReadCleanCopy(StoredRange range, Callback<Payload> callback) {
+        CleanCopyTable.Copy copy = cleanCopies.findCopy(range.chunk());
+        if (copy != null) {
+            readRemoteCopy(range, new Location.Remote(copy.holder(), copy.sequence(), true), () -> false, callback);
+        }
+        return copy != null;
+    }
+
     /** Returns the source of {@code chunk} if it has been read from recently. */
     @Nullable
     ReadSource findSource(Chunk chunk) {

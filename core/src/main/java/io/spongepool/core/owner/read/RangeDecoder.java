@@ -80,7 +80,7 @@ public final class RangeDecoder {
                                 callback.onFailure(NOT_ADMITTED);
                             }
                         },
-                        callback::onFailure));
+                        failure -> readCleanCopy(range, callback, () -> callback.onFailure(failure))));
     }
 
     /** Repeats a read whose bytes were corrupt. The whole chunk's checksum finds the copy that needs a rebuild. */
@@ -100,10 +100,28 @@ public final class RangeDecoder {
         }
         if (staged) {
             readRange(range, callback);
-            return;
+        } else {
+            readCleanCopy(range, callback, () -> readWholeChunk(range, callback));
         }
+    }
+
+    /**
+     * Without a stripe, a clean copy is the only alternative to the own disk. It is encrypted, so decoding verifies it. Runs {@code
+     * fallback} unless {@code callback} gets the plaintext.
+     */
+    private void readCleanCopy(ChunkRange range, Callback<Payload> callback, Runnable fallback) {
+        Callback<Payload> decoded = Callback.of(callback::onSuccess, failure -> fallback.run());
+        if (range.chunk().getStripe() != null
+                || !fetcher.tryReadCleanCopy(
+                        StoredRange.ofEnclosingBlocks(range),
+                        Callback.of(data -> decodeBlocks(range, data, decoded), decoded::onFailure))) {
+            fallback.run();
+        }
+    }
+
+    private void readWholeChunk(ChunkRange range, Callback<Payload> callback) {
         fetcher.fetchRange(
-                StoredRange.ofWholeChunk(chunk),
+                StoredRange.ofWholeChunk(range.chunk()),
                 RangeFetcher.Mode.VERIFIED_READ,
                 Callback.of(
                         data -> decodeBlocks(

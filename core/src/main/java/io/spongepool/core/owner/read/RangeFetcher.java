@@ -101,6 +101,11 @@ public final class RangeFetcher {
         }
     }
 
+    /** See {@link CopyReader#tryReadCleanCopy}. */
+    boolean tryReadCleanCopy(StoredRange range, Callback<Payload> callback) {
+        return copyReader.tryReadCleanCopy(range, callback);
+    }
+
     @Nullable
     NodeInfo findHolder(Chunk chunk) {
         return copyReader.findHolder(chunk);
