@@ -4,6 +4,7 @@ import static io.spongepool.core.common.Durations.MILLISECOND;
 import static io.spongepool.core.common.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spongepool.core.api.Callback;
 import io.spongepool.core.api.Failure;
 import io.spongepool.core.common.Durations;
 import io.spongepool.core.message.NodeInfo;
@@ -17,6 +18,7 @@ import io.spongepool.simulator.model.SimulatedNode;
 import io.spongepool.simulator.model.SimulatedNode.Hardware;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,7 @@ class ReservedMemoryTest extends LargeFileTestBase {
     private static final Hardware DISKLESS = WITH_DISK.withoutDisk();
 
     private long quotaBytes = Long.MAX_VALUE;
+    private long linkRate = LINK_RATE;
 
     @Test
     void servesDisklessOwnerAtLinkRate() {
@@ -172,6 +175,20 @@ class ReservedMemoryTest extends LargeFileTestBase {
         verifyFiles();
     }
 
+    /** The owners' disks are slower than the link, so the lenders fill. */
+    @Test
+    void lendsOnlyWhatTheLinkCanReclaimInTime() {
+        linkRate = 100 * MIB;
+        startCluster(3, DISKLESS.withReservedMemory(16 * GIB), 4, new Hardware(0, 500 * GIB, 40 * MIB));
+        fileBytes = 16 * GIB;
+        owners.forEach(owner -> appendChunks(new SimulatedClient(owner, owners.indexOf(owner), failures::add), 0));
+        queue.runFor(600 * SECOND);
+
+        assertThat(lenders.get(0).getLentBytes()).isBetween(9_500L * MIB, 10_000L * MIB);
+        assertThat(listProblemTitles(lenders.get(0))).containsExactly("Reserved memory missing");
+        assertThat(measureReclaimSeconds(lenders.subList(0, 1))).isLessThan(120);
+    }
+
     @Test
     void reportsReclaimWithoutDestinationAndDropsNothing() {
         startCluster(4, DISKLESS.withReservedMemory(GIB), 1, DISKLESS);
@@ -193,6 +210,45 @@ class ReservedMemoryTest extends LargeFileTestBase {
         assertThat(lenders.get(0).getLentBytes()).isZero();
         assertThat(listProblemTitles(lenders.get(0))).isEmpty();
         verifyFiles();
+    }
+
+    @Test
+    void reportsBlockedReclaimWhileTasksDeleteSomeChunks() {
+        startCluster(4, DISKLESS.withReservedMemory(GIB), 1, DISKLESS);
+        SimulatedClient client = new SimulatedClient(owners.get(0), 1, failures::add);
+        writeFiles(GIB);
+        for (int fileId = 0; fileId < 30; fileId++) {
+            client.append(fileId, 0, CHUNK_BYTES, true, Callback.of(end -> {}, failures::add));
+            queue.runFor(SECOND);
+        }
+        lenders.forEach(lender -> setLendLimit(lender, 0));
+        queue.runFor(8 * SECOND);
+
+        for (int fileId = 0; fileId < 30; fileId++) {
+            client.delete(fileId);
+            queue.runFor(4 * SECOND);
+
+            assertThat(lenders).allMatch(lender -> listProblemTitles(lender).contains(Problem.RECLAIM_BLOCKED));
+        }
+    }
+
+    /** The stripes are on the disks of racks r1 and r2. When r2 fails, r1 has a second disk, and r3 only reserved memory. */
+    @Test
+    void repairsIntoReservedMemoryAboveQuotaInsteadOfSharingRack() {
+        quotaBytes = 0;
+        startNodes(
+                List.of(WITH_DISK, WITH_DISK, WITH_DISK, DISKLESS.withReservedMemory(GIB), DISKLESS),
+                List.of("r1", "r1", "r2", "r3", "r0"),
+                4);
+        writeFiles(64 * MIB);
+        assertThat(lenders.get(3).getLentBytes()).isZero();
+
+        lenders.get(2).kill();
+
+        assertThat(queue.runUntil(() -> owners.get(0).log.countRackSharingStripes() > 0, 60 * SECOND))
+                .isFalse();
+        assertThat(sumMetric(owners, Metric.DEGRADED_STRIPES)).isZero();
+        assertThat(lenders.get(3).getLentBytes()).isPositive();
     }
 
     @Test
@@ -230,14 +286,19 @@ class ReservedMemoryTest extends LargeFileTestBase {
     }
 
     private void startCluster(int lenderCount, Hardware lenderHardware, int ownerCount, Hardware ownerHardware) {
+        List<Hardware> hardware = new ArrayList<>(Collections.nCopies(lenderCount, lenderHardware));
+        hardware.addAll(Collections.nCopies(ownerCount, ownerHardware));
+        startNodes(hardware, Collections.nCopies(hardware.size(), "r0"), lenderCount);
+    }
+
+    private void startNodes(List<Hardware> hardware, List<String> racks, int lenderCount) {
         SimulatedNetwork network = new SimulatedNetwork(queue);
         NodeParameters settings = new NodeParameters(
-                List.of("n0"), CHUNK_BYTES, 8, 32, 48, false, Duration.ofSeconds(1), quotaBytes, LINK_RATE);
-        for (int index = 0; index < lenderCount + ownerCount; index++) {
-            NodeInfo info = new NodeInfo("n" + index, "m" + index, "r0");
+                List.of("n0"), CHUNK_BYTES, 8, 32, 48, false, Duration.ofSeconds(1), quotaBytes, linkRate);
+        for (int index = 0; index < hardware.size(); index++) {
+            NodeInfo info = new NodeInfo("n" + index, "m" + index, racks.get(index));
             (index < lenderCount ? lenders : owners)
-                    .add(new SimulatedNode(
-                            queue, network, info, settings, index < lenderCount ? lenderHardware : ownerHardware));
+                    .add(new SimulatedNode(queue, network, info, settings, hardware.get(index)));
         }
         lenders.forEach(SimulatedNode::start);
         owners.forEach(SimulatedNode::start);

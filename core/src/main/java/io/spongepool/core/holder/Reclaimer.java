@@ -19,7 +19,7 @@ import java.util.List;
 /** Keeps lent memory within its limit, and has owners move their chunks off a node that drains or whose reclaim is late. */
 public final class Reclaimer {
     private static final int MOVE_WINDOW = 64;
-    private static final long DEADLINE_SECONDS = 120;
+    static final long DEADLINE_SECONDS = 120;
     /** The read-ahead that may stay cached after a reclaim. It lets a few sequential readers overlap their loads. */
     private static final long MAX_RECLAIMED_READ_AHEAD_BYTES = 8 << 20;
 

@@ -24,6 +24,9 @@ final class ReservedEvacuator {
 
     private static final long MAX_STALL_NANOS = 10 * Durations.SECOND;
 
+    /** Just below the deadline, so that a reclaim that misses it is always reported by then. */
+    private static final long SCHEDULE_NANOS = (Reclaimer.DEADLINE_SECONDS - 1) * Durations.SECOND;
+
     private final NodeContext context;
     private final Capacity capacity;
     private final ReservedMemory memory;
@@ -35,6 +38,9 @@ final class ReservedEvacuator {
     private int batchCount;
     private long lastExcessBytes;
     private long lastProgressNanos;
+    private long lastRewriteNanos;
+    private long startExcessBytes;
+    private long startNanos;
 
     ReservedEvacuator(NodeContext context, Capacity capacity, HeldCopyStore store, LeaseTable leases) {
         this.context = context;
@@ -48,8 +54,16 @@ final class ReservedEvacuator {
     void onTick(boolean disksAllowed) {
         this.disksAllowed = disksAllowed;
         long excessBytes = memory.getExcessBytes();
-        if (excessBytes == 0 || excessBytes != lastExcessBytes || batchCount > 0) {
-            lastProgressNanos = context.getRunningNanos();
+        long nowNanos = context.getRunningNanos();
+        if (excessBytes > lastExcessBytes) {
+            startExcessBytes = excessBytes;
+            startNanos = nowNanos;
+        }
+        if (excessBytes != lastExcessBytes) {
+            lastProgressNanos = nowNanos;
+        }
+        if (batchCount > 0) {
+            lastRewriteNanos = nowNanos;
         }
         lastExcessBytes = excessBytes;
         startRewrites();
@@ -67,14 +81,23 @@ final class ReservedEvacuator {
     }
 
     List<Problem> listProblems() {
-        return lastExcessBytes > 0 && context.getRunningNanos() - lastProgressNanos > MAX_STALL_NANOS
+        return isBlocked()
                 ? List.of(Problem.createWarning(
                         Problem.RECLAIM_BLOCKED,
                         Text.formatMebibytes(lastExcessBytes)
                                 + " of chunks stay in reserved memory, because this node's disks have no room, and"
-                                + " their owners find no other destination or do not answer; add room, or let the"
-                                + " tasks finish"))
+                                + " their owners find no other destination, are too slow or do not answer; add room,"
+                                + " or let the tasks finish"))
                 : List.of();
+    }
+
+    /** Tasks' deletes lower the excess too, so progress counts only at a rate that meets the deadline. */
+    private boolean isBlocked() {
+        long nowNanos = context.getRunningNanos();
+        double scheduledBytes = (double) startExcessBytes * (1 - (double) (nowNanos - startNanos) / SCHEDULE_NANOS);
+        return lastExcessBytes > 0
+                && nowNanos - Math.max(startNanos, lastRewriteNanos) > MAX_STALL_NANOS
+                && (nowNanos - lastProgressNanos > MAX_STALL_NANOS || (double) lastExcessBytes > scheduledBytes);
     }
 
     private void startRewrites() {

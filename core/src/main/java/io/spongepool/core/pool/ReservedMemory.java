@@ -13,6 +13,9 @@ import java.util.List;
  * memory, and only a move frees them. See journal/design/reserved-memory.md.
  */
 public final class ReservedMemory {
+    /** The time in which the link must carry the chunks, for a reclaim to end within 120 s. */
+    public static final int MAX_TRANSFER_SECONDS = 100;
+
     /** Longer than a capacity sweep, like the backoff after a failed write to a disk. */
     private static final long FAILURE_BACKOFF_NANOS = 3 * Durations.SECOND;
 
@@ -57,7 +60,11 @@ public final class ReservedMemory {
 
     /** Returns the bytes up to which chunks are admitted. */
     public long getLimitBytes() {
-        return Math.min(usableBytes, lendLimitBytes);
+        return Math.min(Math.min(usableBytes, getReclaimableBytes()), lendLimitBytes);
+    }
+
+    private long getReclaimableBytes() {
+        return Durations.getBytesIn(MAX_TRANSFER_SECONDS * Durations.SECOND, context.settings.getLinkBytesPerSecond());
     }
 
     /** Returns the slots' bytes, including those of unfinished writes. */
@@ -114,12 +121,19 @@ public final class ReservedMemory {
 
     /** The usable part follows the other users of the tmpfs and of the memory, so a small shortage is not reported. */
     private List<Problem> listProblems() {
-        return usableBytes < sizeBytes - sizeBytes / 8
-                ? List.of(Problem.createWarning(
-                        "Reserved memory missing",
-                        "Only " + Text.formatMebibytes(usableBytes) + " of the " + Text.formatMebibytes(sizeBytes)
-                                + " in memory.reserved are usable, because other programs have the rest of the"
-                                + " memory, or of the tmpfs of memory.directory"))
-                : List.of();
+        long limitBytes = Math.min(usableBytes, getReclaimableBytes());
+        if (limitBytes >= sizeBytes - sizeBytes / 8) {
+            return List.of();
+        }
+        String cause = limitBytes < usableBytes
+                ? "a reclaim must move them in " + MAX_TRANSFER_SECONDS
+                        + " s, and the link's detected or default rate is "
+                        + Text.formatMebibytes(context.settings.getLinkBytesPerSecond())
+                        + "/s; set network.link-rate if the link is faster"
+                : "other programs have the rest of the memory, or of the tmpfs of memory.directory";
+        return List.of(Problem.createWarning(
+                "Reserved memory missing",
+                "Only " + Text.formatMebibytes(limitBytes) + " of the " + Text.formatMebibytes(sizeBytes)
+                        + " in memory.reserved are usable, because " + cause));
     }
 }

@@ -1,8 +1,10 @@
 package io.spongepool.node.memory;
 
+import io.spongepool.core.pool.ReservedMemory;
 import io.spongepool.core.port.MemoryStore;
 import io.spongepool.node.config.ConfigException;
 import io.spongepool.node.config.NodeConfig;
+import io.spongepool.node.config.Setting;
 import io.spongepool.node.config.Settings;
 import io.spongepool.node.config.Units;
 import io.spongepool.node.os.NativeFile;
@@ -11,18 +13,14 @@ import io.spongepool.node.storage.memory.StagingFileSource;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.List;
 
 /** Finds out how much of {@code memory.reserved} the machine, the node's cgroups and the tmpfs can hold. */
 public final class ReservedMemoryLimit {
-    private static final Logger LOG = LoggerFactory.getLogger(ReservedMemoryLimit.class);
     /** What a node that serves one task needs besides staging and its mirror. See docs/memory.md. */
     private static final long MIN_PROCESS_BYTES = 256L << 20;
     /** Room for the metadata log to grow, and for the copy that restores a removed file. At most an eighth of the tmpfs. */
     private static final long MAX_TMPFS_MARGIN_BYTES = 128L << 20;
-    /** The time in which the link must carry the reserved memory, for a reclaim to end within 120 s. */
-    private static final int MAX_TRANSFER_SECONDS = 100;
     /** The files of reserved memory may take this part of the descriptors. */
     private static final int DESCRIPTOR_DIVISOR = 2;
 
@@ -42,6 +40,7 @@ public final class ReservedMemoryLimit {
         if (sizeBytes == 0) {
             return;
         }
+        checkLinkRate(config, sizeBytes);
         long totalBytes = SystemMemory.readTotalBytes();
         checkFits(
                 sizeBytes,
@@ -60,12 +59,19 @@ public final class ReservedMemoryLimit {
                 (long) NativeFile.getDescriptorLimit() / DESCRIPTOR_DIVISOR * StagingFileSource.STAGING_FILE_BYTES,
                 "the " + NativeFile.getDescriptorLimit() + " files that the node may open",
                 "raise that limit");
-        if (sizeBytes / MAX_TRANSFER_SECONDS > config.getLinkBytesPerSecond()) {
-            LOG.warn(
-                    "{} exceeds what the link carries in {} s, so a reclaim of all of it will take {} s or more",
-                    Settings.MEMORY_RESERVED,
-                    MAX_TRANSFER_SECONDS,
-                    sizeBytes / config.getLinkBytesPerSecond());
+    }
+
+    /** A detected rate can fall while the node has chunks, so it must not prevent a restart. {@link ReservedMemory} applies it. */
+    private static void checkLinkRate(NodeConfig config, long sizeBytes) throws ConfigException {
+        for (Setting<Long> rate :
+                List.of(Settings.NETWORK_LINK_RATE, Settings.NETWORK_SEND_RATE, Settings.NETWORK_RECEIVE_RATE)) {
+            long bytesPerSecond = config.getLimit(rate);
+            if (sizeBytes / ReservedMemory.MAX_TRANSFER_SECONDS > bytesPerSecond) {
+                throw new ConfigException(Settings.MEMORY_RESERVED + " is " + Units.formatSize(sizeBytes)
+                        + ", but a reclaim must move it in " + ReservedMemory.MAX_TRANSFER_SECONDS + " s, and " + rate
+                        + " allows only " + ((bytesPerSecond * ReservedMemory.MAX_TRANSFER_SECONDS) >> 20)
+                        + " MiB in that time; lower it, or raise that rate");
+            }
         }
     }
 

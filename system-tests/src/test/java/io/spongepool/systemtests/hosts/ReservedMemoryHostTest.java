@@ -144,6 +144,16 @@ class ReservedMemoryHostTest {
         }
     }
 
+    @Test
+    void refusesSizeThatConfiguredLinkCannotReclaim() {
+        ClusterBuilder builder =
+                createBuilder(1).setting(0, "network.link-rate", "1 MiB/s").setting(0, "memory.reserved", "101m");
+
+        assertThatIOException()
+                .isThrownBy(builder::start)
+                .withMessageContainingAll("memory.reserved is 101 MiB", "network.link-rate allows only 100 MiB");
+    }
+
     private ClusterBuilder createBuilder(int nodeCount) {
         ClusterBuilder builder = LocalCluster.builder(directory)
                 .nodeCount(nodeCount)

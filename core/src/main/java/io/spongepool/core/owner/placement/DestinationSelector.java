@@ -222,6 +222,10 @@ public final class DestinationSelector {
         holders.removeIf(holder -> localSpace && holder.isDiskBusy());
         for (Tolerance tolerance : Tolerance.FALLBACKS) {
             if (holders.isEmpty() && !localSpace && isTolerated(tolerance, purpose, slotBytes)) {
+                // A memory quota yields to reserved memory before P8 yields.
+                if (!tolerance.racksSeparated && !memoryAllowed && hasRoomInUnoccupiedDomain(chunk)) {
+                    return selectDestination(chunk, purpose, true);
+                }
                 holders = listEligibleHolders(chunk, request, tolerance);
             }
         }
@@ -270,6 +274,12 @@ public final class DestinationSelector {
         return Load.isEndOfPeak(holder.getLoad().getForecastBytes(), holder.getFreeMemoryBytes())
                 ? PeerMessage.PutTarget.MEMORY_UNTIL_WRITTEN
                 : PeerMessage.PutTarget.DISK;
+    }
+
+    private boolean hasRoomInUnoccupiedDomain(Chunk chunk) {
+        HolderChooser.Request request = new HolderChooser.Request(chunk.getSlotBytes(), true);
+        return hasDisklessRoom(chunk.getSlotBytes())
+                && !listEligibleHolders(chunk, request, Tolerance.SLOW_HOLDERS).isEmpty();
     }
 
     private boolean isLinkSlow(RemoteHolder holder) {
