@@ -6,8 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.spongepool.client.SpillFile;
 import io.spongepool.client.SpillInputStream;
+import io.spongepool.client.SpillSession;
+import io.spongepool.client.internal.transfer.ClientMemory;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -124,10 +127,35 @@ class ClientMemoryTest extends SharedClusterTest {
         await().atMost(Duration.ofSeconds(30)).until(() -> countSegmentDescriptors() == 0);
     }
 
-    @Test
-    void continuesWideMergeWithSeeksAcrossNodeRestarts() throws IOException {
+    /** The limit of 8 MiB has 2,048 pages. Each call spans two of a run's 11 blocks. */
+    @ParameterizedTest
+    @CsvSource({"2000, 6", "5000, 8", "10000, 11"})
+    void readsAheadInMergeWithMoreStreamsThanPages(int runCount, int maxRequestsPerRun) throws Exception {
+        int callBytes = 4099;
+        int callCount = 10;
+        reopenSession(8);
+        List<SpillInputStream> inputs = openRuns(runCount, callCount * callBytes);
+        long startBytes = owner.getMetric("READ_BYTES_TOTAL");
+        long startRequestCount = owner.getMetric("READ_OPERATIONS_TOTAL");
+        for (int call = 0; call < callCount - 1; call++) {
+            readRuns(inputs, callBytes);
+        }
+        // All bytes of the last calls are requested before those calls.
+        long totalBytes = (long) runCount * callCount * callBytes;
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> owner.getMetric("READ_BYTES_TOTAL") - startBytes >= totalBytes);
+        readRuns(inputs, callBytes);
+        assertThat(owner.getMetric("READ_BYTES_TOTAL") - startBytes).isLessThan(totalBytes * 102 / 100);
+        assertThat(owner.getMetric("READ_OPERATIONS_TOTAL") - startRequestCount)
+                .isLessThanOrEqualTo((long) runCount * maxRequestsPerRun);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64, 6500", "8, 2500"})
+    void continuesWideMergeWithSeeksAcrossNodeRestarts(int limitMib, int runCount) throws Exception {
         int runBytes = 50_000;
-        List<SpillInputStream> inputs = openRuns(6500, runBytes);
+        reopenSession(limitMib);
+        List<SpillInputStream> inputs = openRuns(runCount, runBytes);
         Random random = new Random(1);
         for (int pass = 0; pass < 10; pass++) {
             if (pass == 2 || pass == 5) {
@@ -179,6 +207,14 @@ class ClientMemoryTest extends SharedClusterTest {
                 .until(() -> !(Files.readString(nodeMappings) + Files.readString(Path.of("/proc/self/maps")))
                         .contains(owner.getMemoryDirectory() + "/transfer/"));
         TestFiles.verifyFile(file, 1, 40 * MIB);
+    }
+
+    /** Replaces the session with one that has its own memory of {@code limitMib}. */
+    private void reopenSession(int limitMib) throws IOException, ReflectiveOperationException {
+        Method open = SpillSession.class.getDeclaredMethod("open", Path.class, String.class, ClientMemory.class);
+        open.setAccessible(true);
+        session.close();
+        session = (SpillSession) open.invoke(null, owner.getSocket(), "task", new ClientMemory(limitMib));
     }
 
     /** The index of each stream is the seed of its bytes. */

@@ -53,6 +53,8 @@ public final class ClientMemory implements DirectMemory.Reclaimer {
     /** The segments of all {@link UnmappedSegmentPool}s, which are outside {@link #limitBytes}. */
     int unmappedSegmentCount;
 
+    final ReloadablePages reloadablePages;
+
     private final TransferSegmentPool privatePool = new TransferSegmentPool(this);
     private final List<TransferSegment> segments;
     private final List<BufferHolder> holders = new ArrayList<>();
@@ -63,6 +65,7 @@ public final class ClientMemory implements DirectMemory.Reclaimer {
     public ClientMemory(int limitMib) {
         limitBytes = limitMib << 20;
         maxPrivateSegmentCount = limitMib;
+        reloadablePages = new ReloadablePages(limitBytes / 2);
         // With this capacity, addSegment does not allocate.
         segments = new ArrayList<>(limitMib);
         privatePool.segments.ensureCapacity(limitMib);
@@ -194,7 +197,9 @@ public final class ClientMemory implements DirectMemory.Reclaimer {
                 requester.connection.awaitProgress();
                 continue;
             }
-            if (freeEmptySegment(false, MIN_SHARED_IDLE_NANOS) || evictOversizedHolder()) {
+            if (freeEmptySegment(false, MIN_SHARED_IDLE_NANOS)
+                    || reloadablePages.releaseOldestPage()
+                    || evictOversizedHolder()) {
                 continue;
             }
             for (int pageCount = TransferBuffer.countPages(bytes) / 2; pageCount > 0; pageCount /= 2) {

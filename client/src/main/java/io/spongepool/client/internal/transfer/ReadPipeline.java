@@ -125,9 +125,8 @@ final class ReadPipeline extends BufferHolder {
         int nextCallBytes = runEndOffset == 0 ? callBytes : callBytes & -PAGE_BYTES;
         long limitOffset = runEndOffset + Math.max(nextCallBytes, Math.max(rangeBytes, targetBytes - rangeBytes));
         boolean byCall = isLongCall(callBytes, targetBytes);
-        int unmappedBytes = byCall ? 0 : session.unmappedPool.getRangeBytes();
-        if (unmappedBytes > 0) {
-            if (submitUnmappedRead(unmappedBytes, callBytes)) {
+        if (!byCall && session.unmappedPool.getRangeBytes() > 0) {
+            if (submitUnmappedReads(Math.max(runEndOffset + 1, BlockFormat.toOffset(callEndPosition + callBytes)))) {
                 return true;
             }
             if (session.unmappedPool.requestSegment()) {
@@ -232,12 +231,14 @@ final class ReadPipeline extends BufferHolder {
             lastCallBytes = currentCallBytes;
             callEndPosition = endPosition;
             shareBytes = memory.getShareBytes(session.unreadFileCount);
+            boolean repeated = false;
             while (true) {
                 file.checkUsable();
                 discardReads(blockOffset);
                 if (reads.isEmpty()) {
                     session.readAhead.removeReader(this);
-                    submitFirstRead(blockOffset, callEndOffset, verify);
+                    submitFirstRead(blockOffset, callEndOffset, verify, repeated);
+                    repeated = true;
                 }
                 ReadRequest read = reads.get(0);
                 if (read.isUnmapped()) {
@@ -271,19 +272,24 @@ final class ReadPipeline extends BufferHolder {
         }
     }
 
-    /** Requests {@code bytes} unless a following range covers the next call. Returns false if no buffer is free. */
-    private boolean submitUnmappedRead(int bytes, int callBytes) {
-        long offset = getNextOffset(runEndOffset);
-        if (offset >= endOffset
-                || offset >= Math.max(runEndOffset + 1, BlockFormat.toOffset(callEndPosition + callBytes))) {
-            return true;
-        }
-        int length = limitLength(offset, bytes);
-        TransferBuffer buffer = session.unmappedPool.allocateBuffer(session, TransferBuffer.countPages(length));
-        if (buffer != null) {
+    /** Requests the missing ranges that start before {@code limitOffset}, and returns false if no buffer is free. */
+    private boolean submitUnmappedReads(long limitOffset) {
+        UnmappedSegmentPool pool = session.unmappedPool;
+        int rangeBytes = pool.getRangeBytes();
+        for (long offset = getNextOffset(runEndOffset);
+                offset < Math.min(endOffset, limitOffset);
+                offset = getNextOffset(offset)) {
+            // The node's limit on segments is unknown at the first call, and every stream needs a part of it.
+            int bytes = runEndOffset == 0 && pool.retainsRanges() ? PAGE_BYTES : rangeBytes;
+            // The node fetches aligned blocks, so it would fetch one that two ranges share twice.
+            int length = limitLength(offset, bytes - offset % bytes);
+            TransferBuffer buffer = pool.allocateBuffer(session, TransferBuffer.countPages(length));
+            if (buffer == null) {
+                return false;
+            }
             session.submitTransfer(addRead(offset, length, buffer, 0));
         }
-        return buffer != null;
+        return true;
     }
 
     /**
@@ -306,7 +312,8 @@ final class ReadPipeline extends BufferHolder {
         }
         ReadRequest copy = createRead(blockOffset, Math.min(maxBytes, pages.getCapacity()), pages, 0);
         copy.complete = true;
-        boolean exhausted = copy.getEndOffset() == read.getEndOffset();
+        boolean retained = session.unmappedPool.retainsRanges();
+        boolean exhausted = !retained && copy.getEndOffset() == read.getEndOffset();
         if (exhausted) {
             reads.remove(0);
         }
@@ -326,9 +333,15 @@ final class ReadPipeline extends BufferHolder {
                 discardReads(-1);
             }
         }
+        if (copied && retained) {
+            copy.reloadable = true;
+            memory.reloadablePages.addReader(this);
+        }
     }
 
-    private void submitFirstRead(long blockOffset, long callEndOffset, boolean verify) throws IOException {
+    /** An unmapped range does not report its failure, so a {@code repeated} request does not use one. */
+    private void submitFirstRead(long blockOffset, long callEndOffset, boolean verify, boolean repeated)
+            throws IOException {
         if (blockOffset < runOffset || blockOffset > runEndOffset) {
             runStartOffset = blockOffset;
         }
@@ -337,9 +350,14 @@ final class ReadPipeline extends BufferHolder {
         int flags =
                 verify ? FrameHeader.VERIFY : blockOffset == runStartOffset && blockOffset > 0 ? FrameHeader.RANDOM : 0;
         int targetBytes = computeTargetBytes();
-        long bytes = flags == 0 && !isLongCall(lastCallBytes, targetBytes)
-                ? computeRangeBytes(targetBytes)
-                : Math.min(callEndOffset - blockOffset, MAX_READ_BYTES);
+        boolean byCall = flags != 0 || isLongCall(lastCallBytes, targetBytes);
+        if (!byCall && !repeated && session.unmappedPool.retainsRanges()) {
+            submitUnmappedReads(callEndOffset);
+            if (!reads.isEmpty()) {
+                return;
+            }
+        }
+        long bytes = byCall ? Math.min(callEndOffset - blockOffset, MAX_READ_BYTES) : computeRangeBytes(targetBytes);
         TransferBuffer buffer =
                 requireNonNull(memory.awaitBuffer(this, session.readPool, limitLength(blockOffset, bytes)));
         ReadRequest read = addRead(blockOffset, limitLength(blockOffset, buffer.getCapacity()), buffer, flags);
@@ -370,6 +388,9 @@ final class ReadPipeline extends BufferHolder {
     private boolean submitRanges(long limitOffset, int callBytes, int flags) {
         int targetBytes = computeTargetBytes();
         boolean byCall = flags != 0 || isLongCall(callBytes, targetBytes);
+        if (!byCall && session.unmappedPool.retainsRanges() && submitUnmappedReads(limitOffset)) {
+            return true;
+        }
         for (long offset = getNextOffset(0); offset < limitOffset; offset = getNextOffset(0)) {
             int bytes = byCall ? (int) Math.min(MAX_READ_BYTES, limitOffset - offset) : computeRangeBytes(targetBytes);
             if (!trySubmitRead(offset, bytes, flags)) {
@@ -472,19 +493,35 @@ final class ReadPipeline extends BufferHolder {
 
     /** Discards the ranges before the one that contains {@code keptOffset}, or all. */
     private void discardReads(long keptOffset) {
+        clearCurrentRange();
+        while (!reads.isEmpty() && !reads.get(0).containsOffset(keptOffset)) {
+            discardFirstRead();
+        }
+    }
+
+    /** Hold the stream's lock and the memory's. */
+    void discardFirstRead() {
+        clearCurrentRange();
+        ReadRequest read = reads.remove(0);
+        if (read.reloadable) {
+            memory.reloadablePages.removeReader(this);
+        }
+        heldBytes -= read.getChargedBytes();
+        read.discard();
+    }
+
+    private void clearCurrentRange() {
         current = null;
         view = NO_BYTES;
         verifiedOffset = -1;
-        while (!reads.isEmpty() && !reads.get(0).containsOffset(keptOffset)) {
-            ReadRequest read = reads.remove(0);
-            heldBytes -= read.getChargedBytes();
-            read.discard();
-        }
     }
 
     private static final class ReadRequest extends TransferRequest {
         /** Whether it was sent before the stream needed it. Its failure may then be out of date, so it is retried. */
         boolean speculative = true;
+
+        /** Whether it is listed in {@link ReloadablePages}. */
+        boolean reloadable;
 
         /** The flags that describe the stream's access; 0 if that is sequential. */
         final int accessFlags;

@@ -53,6 +53,11 @@ class SharedSegmentPool extends TransferSegmentPool {
         return isRefused() ? segments.size() * ProtocolLimits.SEGMENT_BYTES : 0;
     }
 
+    /** Returns whether the last request for a segment has failed, however long ago. */
+    boolean hasFailedToGrow() {
+        return refused || unmappable;
+    }
+
     @Override
     @Nullable
     TransferBuffer allocateBuffer(NodeSession owner, int pageCount) {
@@ -178,9 +183,9 @@ class SharedSegmentPool extends TransferSegmentPool {
         public void onComplete() {
             pendingCount--;
             finishReservation(segment);
-            if (failure != null) {
+            refused = failure != null;
+            if (refused) {
                 session.segmentIndexes.clear(index);
-                refused = true;
                 refusalNanos = System.nanoTime();
                 if (segment != null) {
                     segment.retired = true;

@@ -34,16 +34,30 @@ final class UnmappedSegmentPool extends SharedSegmentPool {
         super(session, FrameHeader.UNMAPPED);
     }
 
-    /** Returns the length of each stream's range, or 0 if the streams are too few or too many for this pool. */
+    /** Returns the length of each stream's range, or 0 if the streams are too few for this pool. */
     int getRangeBytes() {
-        int streamCount = memory.getHolderCount();
-        long pageBytes = (long) streamCount * TransferSegment.PAGE_BYTES;
-        // With two pages for each stream, no read waits. Without one, streams are evicted and lose their ranges.
-        if (2 * pageBytes <= memory.limitBytes * 3L / 4 || pageBytes > memory.limitBytes * 7L / 8) {
+        // With two pages for each stream, no read waits.
+        if (hasPagesPerStream(2)) {
             return 0;
         }
-        int bytes = Integer.highestOneBit(MAX_SEGMENT_COUNT * ProtocolLimits.SEGMENT_BYTES / streamCount);
+        int segmentCount = MAX_SEGMENT_COUNT;
+        int rangeCount = memory.getHolderCount();
+        if (retainsRanges()) {
+            // A stream then has two ranges at a time, and one that gets none waits for a round trip at each call.
+            segmentCount = hasFailedToGrow() ? memory.unmappedSegmentCount : segmentCount;
+            rangeCount = 2 * (rangeCount + (session.startingRuns ? session.unreadFileCount : 0));
+        }
+        int bytes = Integer.highestOneBit(segmentCount * ProtocolLimits.SEGMENT_BYTES / rangeCount);
         return Math.max(TransferSegment.PAGE_BYTES, Math.min(MAX_RANGE_BYTES, bytes));
+    }
+
+    /** Returns whether the streams are too many for a page each, so that each keeps a range until it has left it. */
+    boolean retainsRanges() {
+        return !hasPagesPerStream(1);
+    }
+
+    private boolean hasPagesPerStream(int pageCount) {
+        return (long) pageCount * memory.getHolderCount() * TransferSegment.PAGE_BYTES <= memory.limitBytes * 3L / 4;
     }
 
     /**
