@@ -127,12 +127,17 @@ class ClientMemoryTest extends SharedClusterTest {
         await().atMost(Duration.ofSeconds(30)).until(() -> countSegmentDescriptors() == 0);
     }
 
-    /** The limit of 8 MiB has 2,048 pages. Each call spans two of a run's 11 blocks. */
+    /** The limit of 8 MiB has 2,048 pages. A long call repeats the request for its first block if that has no page. */
     @ParameterizedTest
-    @CsvSource({"2000, 6", "5000, 8", "10000, 11"})
-    void readsAheadInMergeWithMoreStreamsThanPages(int runCount, int maxRequestsPerRun) throws Exception {
-        int callBytes = 4099;
-        int callCount = 10;
+    @CsvSource({
+        "2000, 4099, 10, 6, 1.02",
+        "5000, 4099, 10, 8, 1.02",
+        "10000, 4099, 5, 6, 1.02",
+        "2500, 20000, 3, 4, 1.15"
+    })
+    void readsAheadInMergeWithMoreStreamsThanPages(
+            int runCount, int callBytes, int callCount, int maxRequestsPerRun, double maxAmplification)
+            throws Exception {
         reopenSession(8);
         List<SpillInputStream> inputs = openRuns(runCount, callCount * callBytes);
         long startBytes = owner.getMetric("READ_BYTES_TOTAL");
@@ -145,14 +150,15 @@ class ClientMemoryTest extends SharedClusterTest {
         await().atMost(Duration.ofSeconds(60))
                 .until(() -> owner.getMetric("READ_BYTES_TOTAL") - startBytes >= totalBytes);
         readRuns(inputs, callBytes);
-        assertThat(owner.getMetric("READ_BYTES_TOTAL") - startBytes).isLessThan(totalBytes * 102 / 100);
+        assertThat((owner.getMetric("READ_BYTES_TOTAL") - startBytes) / (double) totalBytes)
+                .isLessThan(maxAmplification);
         assertThat(owner.getMetric("READ_OPERATIONS_TOTAL") - startRequestCount)
                 .isLessThanOrEqualTo((long) runCount * maxRequestsPerRun);
     }
 
     @ParameterizedTest
-    @CsvSource({"64, 6500", "8, 2500"})
-    void continuesWideMergeWithSeeksAcrossNodeRestarts(int limitMib, int runCount) throws Exception {
+    @CsvSource({"64, 6500, 9000", "8, 2500, 12000"})
+    void continuesWideMergeWithSeeksAcrossNodeRestarts(int limitMib, int runCount, int maxCallBytes) throws Exception {
         int runBytes = 50_000;
         reopenSession(limitMib);
         List<SpillInputStream> inputs = openRuns(runCount, runBytes);
@@ -172,7 +178,7 @@ class ClientMemoryTest extends SharedClusterTest {
                 if (random.nextInt(10) == 0) {
                     input.seek(Math.max(0, Math.min(runBytes, input.getPosition() + random.nextInt(-20_000, 20_000))));
                 }
-                TestFiles.verifyNextBytes(input, seed, Math.min(input.available(), random.nextInt(9000)));
+                TestFiles.verifyNextBytes(input, seed, Math.min(input.available(), random.nextInt(maxCallBytes)));
             }
         }
         session.close();

@@ -57,6 +57,9 @@ final class ReadPipeline extends BufferHolder {
     private long verifiedOffset = -1;
     private int currentCallBytes;
 
+    /** Whether read-ahead waits for the end of the call, which decides whether its last block is requested again. */
+    private boolean readAheadDeferred;
+
     /** Hold the memory's lock. */
     ReadPipeline(NodeFile file) {
         super(file);
@@ -125,8 +128,11 @@ final class ReadPipeline extends BufferHolder {
         int nextCallBytes = runEndOffset == 0 ? callBytes : callBytes & -PAGE_BYTES;
         long limitOffset = runEndOffset + Math.max(nextCallBytes, Math.max(rangeBytes, targetBytes - rangeBytes));
         boolean byCall = isLongCall(callBytes, targetBytes);
-        if (!byCall && session.unmappedPool.getRangeBytes() > 0) {
-            if (submitUnmappedReads(Math.max(runEndOffset + 1, BlockFormat.toOffset(callEndPosition + callBytes)))) {
+        long nextCallEndOffset =
+                Math.min(BlockFormat.toOffset(callEndPosition + callBytes), runEndOffset + MAX_READ_AHEAD_BYTES);
+        if (byCall ? session.unmappedPool.retainsRanges() : session.unmappedPool.getRangeBytes() > 0) {
+            if (submitUnmappedReads(
+                    byCall ? nextCallEndOffset : Math.max(runEndOffset + 1, nextCallEndOffset), byCall)) {
                 return true;
             }
             if (session.unmappedPool.requestSegment()) {
@@ -134,8 +140,7 @@ final class ReadPipeline extends BufferHolder {
             }
         }
         if (byCall) {
-            limitOffset =
-                    Math.min(BlockFormat.toOffset(callEndPosition + callBytes), runEndOffset + MAX_READ_AHEAD_BYTES);
+            limitOffset = nextCallEndOffset;
             callReadAheadNanos = System.nanoTime();
         }
         long maxReadBytes = computeMaxReadBytes(byCall);
@@ -150,11 +155,28 @@ final class ReadPipeline extends BufferHolder {
         return true;
     }
 
+    /** Call it after a read that has ended at {@code position}, before the end of the file. */
+    void finishCall(long position) {
+        releaseOversizedRange(position);
+        if (readAheadDeferred) {
+            StackProbe.requireCallStack();
+            memory.lock.lock();
+            try {
+                readAheadDeferred = false;
+                session.readAhead.addReader(this);
+                session.readAhead.submitReads();
+                connection.sendBatch();
+            } finally {
+                memory.lock.unlock();
+            }
+        }
+    }
+
     /**
      * Gives up a range that exceeds the stream's share and that a call has read up to its last block, which moves to a
      * page of its own, or else is requested again. The memory then serves the stream whose turn comes next.
      */
-    void finishCall(long position) {
+    private void releaseOversizedRange(long position) {
         ReadRequest read = current;
         if (read == null || read.length <= Math.max(PAGE_BYTES, shareBytes)) {
             return;
@@ -242,7 +264,7 @@ final class ReadPipeline extends BufferHolder {
                 }
                 ReadRequest read = reads.get(0);
                 if (read.isUnmapped()) {
-                    loadUnmappedPages(read, blockOffset);
+                    loadUnmappedPages(read, blockOffset, callEndOffset);
                     continue;
                 }
                 runOffset = read.offset;
@@ -273,7 +295,7 @@ final class ReadPipeline extends BufferHolder {
     }
 
     /** Requests the missing ranges that start before {@code limitOffset}, and returns false if no buffer is free. */
-    private boolean submitUnmappedReads(long limitOffset) {
+    private boolean submitUnmappedReads(long limitOffset, boolean byCall) {
         UnmappedSegmentPool pool = session.unmappedPool;
         int rangeBytes = pool.getRangeBytes();
         for (long offset = getNextOffset(runEndOffset);
@@ -282,7 +304,8 @@ final class ReadPipeline extends BufferHolder {
             // The node's limit on segments is unknown at the first call, and every stream needs a part of it.
             int bytes = runEndOffset == 0 && pool.retainsRanges() ? PAGE_BYTES : rangeBytes;
             // The node fetches aligned blocks, so it would fetch one that two ranges share twice.
-            int length = limitLength(offset, bytes - offset % bytes);
+            int length = limitLength(
+                    offset, byCall ? Math.min(MAX_READ_BYTES, limitOffset - offset) : bytes - offset % bytes);
             TransferBuffer buffer = pool.allocateBuffer(session, TransferBuffer.countPages(length));
             if (buffer == null) {
                 return false;
@@ -296,11 +319,14 @@ final class ReadPipeline extends BufferHolder {
      * Moves the pages from {@code blockOffset} on, up to the stream's share, from the first range to a private one before
      * it. After a failure the stream has no ranges.
      */
-    private void loadUnmappedPages(ReadRequest read, long blockOffset) throws IOException {
+    private void loadUnmappedPages(ReadRequest read, long blockOffset, long callEndOffset) throws IOException {
         awaitReply(read);
         TransferBuffer source = requireNonNull(read.buffer);
-        int maxBytes = (int)
-                Math.min(read.getEndOffset() - blockOffset, Math.max(PAGE_BYTES, Integer.highestOneBit(shareBytes)));
+        boolean byCall = isLongCall(lastCallBytes, shareBytes);
+        long copyBytes = byCall
+                ? limitLength(blockOffset, callEndOffset - blockOffset)
+                : Math.max(PAGE_BYTES, Integer.highestOneBit(shareBytes));
+        int maxBytes = (int) Math.min(read.getEndOffset() - blockOffset, copyBytes);
         TransferBuffer pages = read.failure == null ? memory.awaitBuffer(this, session.readPool, maxBytes) : null;
         // The wait may have evicted this stream.
         if (pages == null || reads.indexOf(read) != 0) {
@@ -312,7 +338,7 @@ final class ReadPipeline extends BufferHolder {
         }
         ReadRequest copy = createRead(blockOffset, Math.min(maxBytes, pages.getCapacity()), pages, 0);
         copy.complete = true;
-        boolean retained = session.unmappedPool.retainsRanges();
+        boolean retained = !byCall && session.unmappedPool.retainsRanges();
         boolean exhausted = !retained && copy.getEndOffset() == read.getEndOffset();
         if (exhausted) {
             reads.remove(0);
@@ -352,7 +378,7 @@ final class ReadPipeline extends BufferHolder {
         int targetBytes = computeTargetBytes();
         boolean byCall = flags != 0 || isLongCall(lastCallBytes, targetBytes);
         if (!byCall && !repeated && session.unmappedPool.retainsRanges()) {
-            submitUnmappedReads(callEndOffset);
+            submitUnmappedReads(callEndOffset, false);
             if (!reads.isEmpty()) {
                 return;
             }
@@ -370,7 +396,10 @@ final class ReadPipeline extends BufferHolder {
         if (runEndOffset < endOffset && (first.accessFlags & FrameHeader.VERIFY) == 0) {
             submitRanges(
                     Math.min(callEndOffset, runOffset + MAX_READ_AHEAD_BYTES / 2), lastCallBytes, first.accessFlags);
-            if (first.accessFlags == 0) {
+            readAheadDeferred = first.accessFlags == 0
+                    && isLongCall(lastCallBytes, shareBytes)
+                    && session.unmappedPool.retainsRanges();
+            if (first.accessFlags == 0 && !readAheadDeferred) {
                 session.readAhead.addReader(this);
             }
         }
@@ -388,7 +417,7 @@ final class ReadPipeline extends BufferHolder {
     private boolean submitRanges(long limitOffset, int callBytes, int flags) {
         int targetBytes = computeTargetBytes();
         boolean byCall = flags != 0 || isLongCall(callBytes, targetBytes);
-        if (!byCall && session.unmappedPool.retainsRanges() && submitUnmappedReads(limitOffset)) {
+        if (!byCall && session.unmappedPool.retainsRanges() && submitUnmappedReads(limitOffset, false)) {
             return true;
         }
         for (long offset = getNextOffset(0); offset < limitOffset; offset = getNextOffset(0)) {
