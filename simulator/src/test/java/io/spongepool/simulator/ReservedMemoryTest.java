@@ -62,6 +62,16 @@ class ReservedMemoryTest extends LargeFileTestBase {
     }
 
     @Test
+    void usesDisksWhenChunkFitsOnlyInSumOfBothKindsOfMemory() {
+        long memoryBytes = 8L * CHUNK_BYTES + CHUNK_BYTES / 4 * 3;
+        startCluster(4, new Hardware(memoryBytes, 500 * GIB, 150L * MIB).withReservedMemory(memoryBytes), 1, DISKLESS);
+
+        writeFiles(GIB / 4);
+
+        verifyFiles();
+    }
+
+    @Test
     void refusesAppendsOnlyWhenReservedMemoryIsFull() {
         startCluster(4, DISKLESS.withReservedMemory(GIB), 1, DISKLESS);
         fileBytes = 8 * GIB;

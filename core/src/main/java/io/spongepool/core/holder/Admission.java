@@ -74,7 +74,7 @@ final class Admission {
     Load getLoad() {
         long diskFreeBytes = getDiskFreeBytes();
         long reservedFreeBytes = getReservedFreeBytes(false);
-        long memoryFreeBytes = getMemoryFreeBytes(diskFreeBytes) + reservedFreeBytes;
+        long memoryFreeBytes = combineFreeMemory(getMemoryFreeBytes(diskFreeBytes), reservedFreeBytes);
         boolean hasMemory = memoryFreeBytes >= context.settings.getChunkBytes();
         long burstBytes = writeQueue.getBurstBytes(hasMemory);
         boolean hasReservedMemory = reservedFreeBytes >= context.settings.getChunkBytes();
@@ -98,6 +98,12 @@ final class Admission {
                 needsDisks ? Priority.HOLDER : getMinPriority(congestionPercent, memoryFreeBytes),
                 forecast.getWriteNanos(),
                 context.ids);
+    }
+
+    /** A chunk cannot span both kinds of memory. An owner would repeat for ever a put that fits only in the sum of two remainders. */
+    private long combineFreeMemory(long poolBytes, long reservedBytes) {
+        long largerBytes = Math.max(poolBytes, reservedBytes);
+        return largerBytes < 2L * context.settings.getChunkBytes() ? largerBytes : poolBytes + reservedBytes;
     }
 
     private long getMinPriority(int congestionPercent, long memoryFreeBytes) {
