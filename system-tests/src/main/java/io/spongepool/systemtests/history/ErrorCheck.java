@@ -18,12 +18,17 @@ final class ErrorCheck {
     /** A session that has timed out does not wait for the node again. */
     private static final long MAX_IMMEDIATE_FAILURE_MILLIS = 1_000;
 
+    /** The mount reports lost bytes with EIO. */
+    private static final String MOUNT_IO_ERROR = "Input/output error";
+
     private final History history;
+    private final TenantCheck tenantCheck;
     private final Report report;
     /** The task's session has timed out, after which its calls fail at once. */
     private boolean sessionUnusable;
 
-    ErrorCheck(History history, Report report) {
+    ErrorCheck(History history, TenantCheck tenantCheck, Report report) {
+        this.tenantCheck = tenantCheck;
         this.history = history;
         this.report = report;
     }
@@ -40,8 +45,12 @@ final class ErrorCheck {
                 ? Report.Rule.P6
                 : Report.Rule.P1;
         boolean permitted = false;
-        switch (error.split(":", 2)[0]) {
+        switch (error.endsWith(MOUNT_IO_ERROR) ? "DataUnavailableException" : error.split(":", 2)[0]) {
             case "CapacityExceededException" -> {
+                if (tenantCheck.isAtLimit(call, unacknowledgedMillis)) {
+                    report.addCount("limit_refusal_count", 1);
+                    return;
+                }
                 if (!new RefusalCheck(history, call.getNodeIndex(), report)
                         .checkRefusedCall(call, unacknowledgedMillis)) {
                     return;
@@ -65,6 +74,9 @@ final class ErrorCheck {
         }
         if (permitted) {
             report.addCount("permitted_error_count", 1);
+            if (ownerFaults.stream().anyMatch(fault -> fault.getOperation() == Operation.STORAGE_FAULT)) {
+                report.addCount("own_storage_error_count", 1);
+            }
         } else {
             report.addViolation(rule, call + " failed with " + error);
         }

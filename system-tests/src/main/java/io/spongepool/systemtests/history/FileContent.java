@@ -10,7 +10,7 @@ import java.util.zip.CRC32;
  * them. Every fourth file is compressible, to exercise compressed chunks.
  */
 final class FileContent {
-    private static final int BUFFER_BYTES = 64 << 10;
+    static final int BUFFER_BYTES = 64 << 10;
 
     private final long seed;
     private final int repeatShift;
@@ -20,6 +20,11 @@ final class FileContent {
                 .asLongStream()
                 .reduce(mixBits(fileIndex), (hash, character) -> mixBits(hash + character));
         repeatShift = fileIndex % 4 == 3 ? 3 : 0;
+    }
+
+    /** Returns the content of a task's OVERWRITE number {@code writeIndex}, which differs from that of every file. */
+    static FileContent forOverwrite(String taskName, int writeIndex) {
+        return new FileContent(taskName + "/overwrite", writeIndex);
     }
 
     /** Fills {@code target[0, length)} with the file's bytes from {@code offset}. */

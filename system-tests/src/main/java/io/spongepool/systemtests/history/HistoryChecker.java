@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** Checks recorded histories against the promises P1 to P7. The hosts' clocks must agree within about a second. */
+/** Checks recorded histories against the promises P1 to P8 and tenants' limits. The hosts' clocks must agree within about a second. */
 @Command(name = "HistoryChecker", description = "Checks merged histories. Exits with 1 if a promise is violated.")
 public final class HistoryChecker implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "DIRECTORY", description = "Searched recursively for *.history files.")
@@ -27,8 +27,10 @@ public final class HistoryChecker implements Callable<Integer> {
 
     static Report checkHistory(History history) {
         Report report = new Report();
+        TenantCheck tenantCheck = new TenantCheck(history);
+        tenantCheck.checkLimits(report);
         List.copyOf(history.getTasks()).parallelStream().forEach(calls -> {
-            new TaskCheck(history, calls, report).checkCalls();
+            new TaskCheck(history, tenantCheck, calls, report).checkCalls();
             if (history.getTaskEndMillis(calls) == Long.MAX_VALUE) {
                 report.addViolation(
                         Report.Rule.EVIDENCE,

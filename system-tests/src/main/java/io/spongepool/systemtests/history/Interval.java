@@ -21,6 +21,10 @@ record Interval(Event begin, @Nullable Event result) {
         return result == null ? Long.MAX_VALUE : result.timeMillis();
     }
 
+    boolean isSuccessful() {
+        return result != null && result.phase() == Event.Phase.OK;
+    }
+
     long getOverlapMillis(long fromMillis, long toMillis) {
         return Math.max(0, Math.min(toMillis, getEndMillis()) - Math.max(fromMillis, getStartMillis()));
     }

@@ -1,5 +1,6 @@
 package io.spongepool.systemtests.history;
 
+import io.spongepool.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -60,6 +62,28 @@ public final class LoadGenerator implements Callable<Integer> {
     @Option(names = "--duration", description = "The run time, such as 90s.")
     Duration duration = Duration.ofMinutes(15);
 
+    @Option(names = "--seed", description = "Varies the calls of a --name.")
+    long seed;
+
+    @Option(names = "--merge", description = "Runs merges that discard their inputs, instead of random calls.")
+    boolean merging;
+
+    @Option(
+            names = "--mount",
+            description = "Uses files in this mount, instead of sessions. Start the process with setsid.")
+    @Nullable
+    Path mountDirectory;
+
+    @Option(names = "--tenant", description = "Assigns the process to this tenant.")
+    @Nullable
+    String tenant;
+
+    @Option(
+            names = "--total-limit",
+            converter = ToolRunner.SizeConverter.class,
+            description = "Records the entry of --tenant in tenants.total-limits, or 0 for none.")
+    long totalLimitBytes;
+
     public static void main(String[] arguments) {
         ToolRunner.runTool(new LoadGenerator(), arguments);
     }
@@ -70,9 +94,12 @@ public final class LoadGenerator implements Callable<Integer> {
             throw new IllegalArgumentException("--tasks=%d and --rate=%d must be positive, and --data=%d at least 1024"
                     .formatted(taskCount, bytesPerSecond, dataBytes));
         }
+        if (tenant != null) {
+            assignTenant(tenant);
+        }
         CountDownLatch stopSignal = new CountDownLatch(1);
         CountDownLatch readyTasks = new CountDownLatch(taskCount);
-        SplittableRandom random = new SplittableRandom(processName.hashCode());
+        SplittableRandom random = new SplittableRandom(processName.hashCode() + (seed << Integer.SIZE));
         CompletableFuture<?>[] tasks = new CompletableFuture<?>[taskCount];
         for (int index = 0; index < taskCount; index++) {
             String taskName = processName + "." + index;
@@ -99,15 +126,39 @@ public final class LoadGenerator implements Callable<Integer> {
         return 0;
     }
 
+    private void assignTenant(String tenantName) throws IOException {
+        try (AdminClient admin = AdminClient.open(socket)) {
+            admin.assignTenant(tenantName, (int) ProcessHandle.current().pid());
+        }
+        if (totalLimitBytes > 0) {
+            try (HistoryWriter writer = new HistoryWriter(historyDirectory, processName)) {
+                writer.recordEvent(
+                        Event.Phase.BEGIN,
+                        Operation.TOTAL_LIMIT,
+                        nodeIndex,
+                        processName,
+                        new Event.Extent(0, 0, totalLimitBytes, 0),
+                        tenantName);
+            }
+        }
+    }
+
     private void runTask(
             String taskName, SplittableRandom random, CountDownLatch readyTasks, CountDownLatch stopSignal) {
         try (HistoryWriter writer = new HistoryWriter(historyDirectory, taskName)) {
-            RecordingSession session = new RecordingSession(writer, nodeIndex, taskName);
-            if (!session.openSession(socket)) {
+            CallRecorder recorder = new CallRecorder(writer, nodeIndex, taskName);
+            RecordingSession session = new RecordingSession(recorder);
+            Workload workload;
+            if (mountDirectory != null) {
+                workload = new MountWorkload(recorder, mountDirectory, random, dataBytes);
+            } else if (!session.openSession(socket)) {
                 readyTasks.countDown();
                 return;
+            } else {
+                workload = merging
+                        ? new MergeWorkload(session, random, dataBytes)
+                        : new TaskWorkload(session, random, dataBytes);
             }
-            TaskWorkload workload = new TaskWorkload(session, random, dataBytes);
             workload.writeRetainedFiles(stopSignal);
             readyTasks.countDown();
             workload.runMixedCalls(bytesPerSecond, () -> readsDeferred ? 100 : writePercent, stopSignal);

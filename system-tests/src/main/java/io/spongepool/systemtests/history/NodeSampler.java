@@ -1,7 +1,10 @@
 package io.spongepool.systemtests.history;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.spongepool.client.AdminClient;
+import io.spongepool.node.admin.StatusReport;
 import io.spongepool.node.cluster.LocalNode;
 import io.spongepool.node.cluster.os.Commands;
 import java.io.IOException;
@@ -114,6 +117,10 @@ public final class NodeSampler implements Callable<Integer> {
         values.putAll(LocalNode.fetchMetrics(Path.of(getSetting(config, "node.socket"))));
         // After the metrics, so that the period covers every refusal that they count.
         values.putAll(roomMeter.finishPeriod(config, diskDirectories));
+        if (config.containsKey("tenants.memory-limits") && values.getOrDefault("SESSIONS", 0L) > 0) {
+            values.put(
+                    Sample.MEMORY_LIMIT_PERCENT, fetchMemoryLimitPercent(Path.of(getSetting(config, "node.socket"))));
+        }
         // Only now, since the id in a dead node's pid file can belong to another process.
         // Only a reply shows that the process id in the file is not stale and reused.
         observedProcess = process;
@@ -124,6 +131,20 @@ public final class NodeSampler implements Callable<Integer> {
             writer.writeEvent(sample.toEvent(nodeIndex));
         }
         return sample;
+    }
+
+    private static long fetchMemoryLimitPercent(Path socket) throws IOException {
+        try (AdminClient admin = AdminClient.open(socket)) {
+            StatusReport.Cluster cluster =
+                    StatusReport.fromJson(admin.getStatus()).cluster();
+            return cluster == null
+                    ? 0
+                    : cluster.tenants().stream()
+                            .mapToLong(tenant -> 100
+                                    * tenant.memoryBytes()
+                                    / requireNonNullElse(tenant.memoryLimitBytes(), Long.MAX_VALUE))
+                            .reduce(0, Math::max);
+        }
     }
 
     /** Records a NODE_EXIT if the process of the previous sample is gone. */

@@ -8,6 +8,13 @@ enum Operation {
     SYNC,
     SEAL,
     READ,
+    /** A read from a stream that discards what it has read or skipped. */
+    READ_ONCE,
+    /** The length is that of the discarded prefix. */
+    DISCARD,
+    /** A write at any offset of a file in the mount. */
+    OVERWRITE,
+    TRUNCATE,
     DELETE,
     CLOSE_SESSION,
 
@@ -15,6 +22,8 @@ enum Operation {
     TASK_KILL,
     /** SIGSTOP until SIGCONT of the load process that the actor names. */
     TASK_PAUSE,
+    /** The load process that the actor names belongs to the tenant in the detail. The length is the tenant's total limit. */
+    TOTAL_LIMIT,
     /** A node is down. The interval ends when it runs again or its chunks are repaired. */
     CRASH,
     PAUSE,

@@ -89,11 +89,22 @@ final class RecordedCluster implements AutoCloseable {
     }
 
     LoadProcess startLoad(List<String> javaOptions, int nodeIndex, String... options) throws IOException {
+        return startLoad(List.of(), javaOptions, nodeIndex, options);
+    }
+
+    /** Starts a load as the leader of a Unix session, which is a job of its own in a mount. */
+    LoadProcess startJob(int nodeIndex, String... options) throws IOException {
+        return startLoad(List.of("setsid"), List.of(), nodeIndex, options);
+    }
+
+    private LoadProcess startLoad(
+            List<String> commandPrefix, List<String> javaOptions, int nodeIndex, String... options) throws IOException {
         String name = "load-" + loads.size();
         Path logFile = historyDirectory.resolve(name + ".log");
         List<String> command = createToolCommand(LoadGenerator.class, javaOptions, nodeIndex);
         command.addAll(List.of("--socket=" + getNode(nodeIndex).getSocket(), "--name=" + name));
         command.addAll(List.of(options));
+        command.addAll(0, commandPrefix);
         Process process = startProcess(command, logFile);
         LoadProcess load = new LoadProcess(process, name, nodeIndex, logFile, faultWriter);
         loads.add(load);

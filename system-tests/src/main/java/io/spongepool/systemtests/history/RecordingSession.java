@@ -10,13 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** A client session that records each call and its result. It judges nothing. Not thread-safe. */
 final class RecordingSession {
-    static final int MAX_CALL_BYTES = 2 << 20;
-
     /** False with the client of an earlier release, as in the check of an upgrade. */
     static final boolean CAN_READ_ONCE = Stream.of(SpillFile.class.getMethods())
             .anyMatch(method -> method.getName().equals("openReadOnceInputStream"));
@@ -55,39 +52,33 @@ final class RecordingSession {
         }
     }
 
-    private interface ClientCall {
-        void run() throws IOException;
-    }
-
-    private final HistoryWriter writer;
-    private final int nodeIndex;
-    private final String taskName;
-    private final byte[] buffer = new byte[MAX_CALL_BYTES];
+    private final CallRecorder recorder;
     private @Nullable SpillSession session;
     private int fileCount;
-    private int receivedBytes;
 
-    RecordingSession(HistoryWriter writer, int nodeIndex, String taskName) {
-        this.writer = writer;
-        this.nodeIndex = nodeIndex;
-        this.taskName = taskName;
+    RecordingSession(CallRecorder recorder) {
+        this.recorder = recorder;
     }
 
     boolean openSession(Path socket) {
-        return recordCall(
-                Operation.OPEN_SESSION, Event.Extent.NONE, () -> session = SpillSession.open(socket, taskName));
+        return recorder.recordCall(
+                Operation.OPEN_SESSION,
+                Event.Extent.NONE,
+                () -> session = SpillSession.open(socket, recorder.taskName));
     }
 
+    /** Records the end of the task, also if it has opened no session. */
     void closeSession() {
-        recordCall(
-                Operation.CLOSE_SESSION,
-                Event.Extent.NONE,
-                () -> requireNonNull(session).close());
+        recorder.recordCall(Operation.CLOSE_SESSION, Event.Extent.NONE, () -> {
+            if (session != null) {
+                session.close();
+            }
+        });
     }
 
     Optional<FileHandle> createFile() {
         FileHandle handle = new FileHandle(++fileCount);
-        boolean created = recordCall(Operation.CREATE, handle.getExtent(), () -> {
+        boolean created = recorder.recordCall(Operation.CREATE, handle.getExtent(), () -> {
             handle.file = requireNonNull(session).createFile();
             handle.output = handle.file.openOutputStream();
         });
@@ -95,23 +86,23 @@ final class RecordingSession {
     }
 
     boolean appendBytes(FileHandle handle, int length) {
-        new FileContent(taskName, handle.index).fillBuffer(buffer, handle.length, length);
-        return recordCall(
-                Operation.WRITE, new Event.Extent(handle.index, handle.length, length, computeChecksum(length)), () -> {
-                    requireNonNull(handle.output).write(buffer, 0, length);
+        FileContent content = new FileContent(recorder.taskName, handle.index);
+        return recorder.recordCall(
+                Operation.WRITE, recorder.prepareWrite(content, handle.index, handle.length, length), () -> {
+                    requireNonNull(handle.output).write(recorder.buffer, 0, length);
                     handle.length += length;
                 });
     }
 
     boolean syncFile(FileHandle handle) {
-        return recordCall(
+        return recorder.recordCall(
                 Operation.SYNC,
                 handle.getExtent(),
                 () -> requireNonNull(handle.output).sync());
     }
 
     boolean sealFile(FileHandle handle) {
-        return recordCall(
+        return recorder.recordCall(
                 Operation.SEAL,
                 handle.getExtent(),
                 () -> requireNonNull(handle.output).close());
@@ -119,7 +110,8 @@ final class RecordingSession {
 
     /** Reads until {@code length} bytes or the end of the file. Offset 0 opens a new stream, unless the file is read once. */
     boolean readRange(FileHandle handle, long offset, int length) {
-        return recordCall(Operation.READ, new Event.Extent(handle.index, offset, length, 0), () -> {
+        Operation operation = handle.readOnce ? Operation.READ_ONCE : Operation.READ;
+        return recorder.recordCall(operation, new Event.Extent(handle.index, offset, length, 0), () -> {
             if ((offset == 0 && !handle.readOnce) || handle.input == null) {
                 handle.closeInput();
                 SpillFile file = requireNonNull(handle.file);
@@ -131,43 +123,33 @@ final class RecordingSession {
                 input.seek(offset);
                 handle.inputOffset = offset;
             }
-            while (receivedBytes < length) {
-                int byteCount = input.read(buffer, receivedBytes, length - receivedBytes);
-                if (byteCount < 0) {
-                    break;
-                }
-                receivedBytes += byteCount;
-                handle.inputOffset += byteCount;
+            try {
+                recorder.receiveBytes(input::read, length);
+            } finally {
+                handle.inputOffset += recorder.getReceivedBytes();
             }
         });
     }
 
+    /** Reads from {@code startOffset} until the end of the file or an error. */
+    void readToEnd(FileHandle handle, long startOffset) {
+        long offset = startOffset;
+        while (offset <= handle.length && readRange(handle, offset, CallRecorder.MAX_CALL_BYTES)) {
+            offset += CallRecorder.MAX_CALL_BYTES;
+        }
+    }
+
+    boolean discardPrefix(FileHandle handle, long byteCount) {
+        return recorder.recordCall(
+                Operation.DISCARD,
+                new Event.Extent(handle.index, 0, byteCount, 0),
+                () -> requireNonNull(handle.file).discardPrefix(byteCount));
+    }
+
     void deleteFile(FileHandle handle) {
-        recordCall(Operation.DELETE, handle.getExtent(), () -> {
+        recorder.recordCall(Operation.DELETE, handle.getExtent(), () -> {
             handle.closeInput();
             requireNonNull(handle.file).delete();
         });
-    }
-
-    private boolean recordCall(Operation operation, Event.Extent request, ClientCall call) {
-        writer.recordEvent(Event.Phase.BEGIN, operation, nodeIndex, taskName, request, "");
-        receivedBytes = 0;
-        String error = "";
-        try {
-            call.run();
-        } catch (IOException | RuntimeException e) {
-            error = e.getClass().getSimpleName() + ": " + e.getMessage();
-        }
-        Event.Extent received =
-                new Event.Extent(request.fileIndex(), request.offset(), receivedBytes, computeChecksum(receivedBytes));
-        writer.recordEvent(
-                error.isEmpty() ? Event.Phase.OK : Event.Phase.ERROR, operation, nodeIndex, taskName, received, error);
-        return error.isEmpty();
-    }
-
-    private long computeChecksum(int length) {
-        CRC32 checksum = new CRC32();
-        checksum.update(buffer, 0, length);
-        return checksum.getValue();
     }
 }

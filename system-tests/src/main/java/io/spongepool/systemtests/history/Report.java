@@ -21,6 +21,7 @@ final class Report {
         P6,
         P7,
         P8,
+        TENANT,
         LIVENESS,
         EVIDENCE
     }

@@ -22,6 +22,9 @@ record Sample(long timeMillis, String machineId, Map<String, Long> values) {
     /** The hash code of the node's {@code rack.id}, or 0 without that setting. */
     static final String RACK_HASH = "RACK_HASH";
 
+    /** The highest use of a tenant's memory limit in the node's status of the cluster. Only nodes with sessions and limits have it. */
+    static final String MEMORY_LIMIT_PERCENT = "MEMORY_LIMIT_PERCENT";
+
     static final String DESCRIPTORS = "OS_DESCRIPTORS";
     static final String THREADS = "OS_THREADS";
 

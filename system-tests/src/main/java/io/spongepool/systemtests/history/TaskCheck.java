@@ -5,23 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Replays one task's calls against a model of append-only files: content (P2), length (P1), errors and hangs. */
+/** Replays one task's calls against a model of its files: content (P2), length (P1), errors and hangs. */
 final class TaskCheck {
     /** Excludes the time for which the task was stopped or its own node was faulty. */
     private static final long CALL_TIMEOUT_MILLIS = 60_000;
-
-    private static final class FileModel {
-        final FileContent content;
-        final long createMillis;
-        long length;
-        /** The start of the first write since the last sync. */
-        long unacknowledgedMillis = Long.MAX_VALUE;
-
-        FileModel(Event create) {
-            content = new FileContent(create.actor(), create.extent().fileIndex());
-            createMillis = create.timeMillis();
-        }
-    }
 
     private final Report report;
     private final ErrorCheck errorCheck;
@@ -29,11 +16,12 @@ final class TaskCheck {
     private final List<Interval> stalls;
     private final long endMillis;
     private final Map<Integer, FileModel> files = new HashMap<>();
+    private int overwriteCount;
 
-    TaskCheck(History history, List<Interval> calls, Report report) {
+    TaskCheck(History history, TenantCheck tenantCheck, List<Interval> calls, Report report) {
         this.report = report;
         this.calls = calls;
-        errorCheck = new ErrorCheck(history, report);
+        errorCheck = new ErrorCheck(history, tenantCheck, report);
         endMillis = Math.min(history.getTaskEndMillis(calls), history.getEndMillis());
         stalls = Stream.concat(
                         history.listTaskFaults(Operation.TASK_PAUSE, calls.get(0)).stream(),
@@ -53,31 +41,59 @@ final class TaskCheck {
             if (result == null) {
                 continue;
             }
-            if (result.phase() == Event.Phase.ERROR) {
+            boolean isRead = call.getOperation() == Operation.READ || call.getOperation() == Operation.READ_ONCE;
+            overwriteCount += call.getOperation() == Operation.OVERWRITE ? 1 : 0;
+            if (isRead && call.begin().extent().offset() < file.discardedLength && isRejected(result)) {
+                report.addCount("rejected_read_count", 1);
+                continue;
+            }
+            if (call.isSuccessful()) {
+                applyCall(call, file);
+            } else {
                 errorCheck.checkError(call, result.detail(), file.createMillis, file.unacknowledgedMillis);
             }
-            if (call.getOperation() == Operation.READ) {
+            if (isRead) {
                 checkRead(call, result, file);
-            } else if (call.getOperation() == Operation.WRITE && result.phase() == Event.Phase.OK) {
-                applyWrite(call, file);
-            } else if (call.getOperation() == Operation.SYNC && result.phase() == Event.Phase.OK) {
-                if (file.unacknowledgedMillis != Long.MAX_VALUE) {
-                    errorCheck.recordAcknowledgment();
-                }
-                file.unacknowledgedMillis = Long.MAX_VALUE;
             }
         }
         report.addCount("call_count", calls.size());
     }
 
-    private void applyWrite(Interval call, FileModel file) {
+    private static boolean isRejected(Event result) {
+        return result.detail().startsWith("IOException:") && result.extent().length() == 0;
+    }
+
+    private void applyCall(Interval call, FileModel file) {
         Event.Extent sent = call.begin().extent();
-        if (sent.offset() != file.length
-                || sent.checksum() != file.content.computeChecksum(sent.offset(), sent.length())) {
-            report.addViolation(
-                    Report.Rule.EVIDENCE, call + " does not continue the file's content at offset " + file.length);
+        switch (call.getOperation()) {
+            case WRITE -> {
+                checkWrite(call, file, file.appendedContent, file.length);
+                file.length += sent.length();
+            }
+            case OVERWRITE -> {
+                FileContent content = FileContent.forOverwrite(call.begin().actor(), overwriteCount);
+                checkWrite(call, file, content, sent.offset());
+                file.overwriteRange(sent.offset(), sent.length(), content);
+            }
+            case TRUNCATE -> file.setLength(sent.length());
+            case DISCARD -> file.discardedLength = Math.max(file.discardedLength, sent.length());
+            case SYNC -> {
+                if (file.unacknowledgedMillis != Long.MAX_VALUE) {
+                    errorCheck.recordAcknowledgment();
+                }
+                file.unacknowledgedMillis = Long.MAX_VALUE;
+            }
+            default -> {}
         }
-        file.length += sent.length();
+    }
+
+    private void checkWrite(Interval call, FileModel file, FileContent content, long expectedOffset) {
+        Event.Extent sent = call.begin().extent();
+        if (sent.offset() != expectedOffset
+                || sent.checksum() != content.computeChecksum(sent.offset(), sent.length())) {
+            report.addViolation(
+                    Report.Rule.EVIDENCE, call + " does not continue the file's content at offset " + expectedOffset);
+        }
         file.unacknowledgedMillis = Math.min(file.unacknowledgedMillis, call.getStartMillis());
         report.addCount("written_bytes", sent.length());
     }
@@ -87,8 +103,11 @@ final class TaskCheck {
         Event.Extent request = call.begin().extent();
         Event.Extent received = result.extent();
         long expectedLength = Math.max(0, Math.min(request.length(), file.length - request.offset()));
-        if (received.length() > expectedLength
-                || received.checksum() != file.content.computeChecksum(request.offset(), received.length())) {
+        if (request.offset() < file.discardedLength && (call.isSuccessful() || received.length() > 0)) {
+            report.addViolation(
+                    Report.Rule.P2, call + " read from the discarded prefix of " + file.discardedLength + " bytes");
+        } else if (received.length() > expectedLength
+                || received.checksum() != file.computeChecksum(request.offset(), received.length())) {
             report.addViolation(
                     Report.Rule.P2, call + " returned " + received.length() + " bytes that differ from those written");
         } else if (result.phase() == Event.Phase.OK && received.length() < expectedLength) {

@@ -13,11 +13,8 @@ import org.jspecify.annotations.Nullable;
  * pass through every fault. It then writes, scans, seeks and deletes at a limited rate, and finally reads every file.
  * Some of the later files are read once, and so are freed while they are read.
  */
-final class TaskWorkload {
+final class TaskWorkload implements Workload {
     private static final int OPEN_WRITER_COUNT = 3;
-    /** The rate limit charges each call at least this much, which bounds the size of the history. */
-    private static final int MIN_CHARGED_BYTES = 64 << 10;
-
     private static final int READ_ONCE_FILE_INTERVAL = 3;
 
     private record Writer(RecordingSession.FileHandle file, long targetLength) {}
@@ -37,14 +34,16 @@ final class TaskWorkload {
         this.dataBytes = dataBytes;
     }
 
-    void writeRetainedFiles(CountDownLatch stopSignal) {
+    @Override
+    public void writeRetainedFiles(CountDownLatch stopSignal) {
         while (getSealedBytes() < dataBytes / 2 && stopSignal.getCount() > 0) {
             writeNextRange();
         }
         retainedFileCount = sealedFiles.size();
     }
 
-    void runMixedCalls(long bytesPerSecond, IntSupplier writePercent, CountDownLatch stopSignal)
+    @Override
+    public void runMixedCalls(long bytesPerSecond, IntSupplier writePercent, CountDownLatch stopSignal)
             throws InterruptedException {
         long delayNanos = 0;
         while (!stopSignal.await(delayNanos, TimeUnit.NANOSECONDS)) {
@@ -52,28 +51,25 @@ final class TaskWorkload {
             while (getSealedBytes() > dataBytes && sealedFiles.size() > retainedFileCount) {
                 session.deleteFile(sealedFiles.remove(random.nextInt(retainedFileCount, sealedFiles.size())));
             }
-            delayNanos = TimeUnit.SECONDS.toNanos(Math.max(byteCount, MIN_CHARGED_BYTES)) / bytesPerSecond;
+            delayNanos = Workload.computeDelayNanos(byteCount, bytesPerSecond);
         }
     }
 
-    void readAllFiles() {
+    @Override
+    public void readAllFiles() {
         List.copyOf(writers).forEach(writer -> finishWriter(writer, true));
-        for (RecordingSession.FileHandle file : sealedFiles) {
-            long offset = file.getFirstReadableOffset();
-            while (offset <= file.length && session.readRange(file, offset, RecordingSession.MAX_CALL_BYTES)) {
-                offset += RecordingSession.MAX_CALL_BYTES;
-            }
-        }
+        sealedFiles.forEach(file -> session.readToEnd(file, file.getFirstReadableOffset()));
     }
 
     private int writeNextRange() {
         if (writers.size() < OPEN_WRITER_COUNT) {
-            session.createFile().ifPresent(file -> writers.add(new Writer(file, chooseSize(dataBytes / 6) - 1)));
+            session.createFile()
+                    .ifPresent(file -> writers.add(new Writer(file, Workload.chooseSize(random, dataBytes / 6) - 1)));
             return 0;
         }
         Writer writer = writers.get(random.nextInt(writers.size()));
-        int length = (int)
-                Math.min(chooseSize(RecordingSession.MAX_CALL_BYTES), writer.targetLength() - writer.file().length);
+        int length = (int) Math.min(
+                Workload.chooseSize(random, CallRecorder.MAX_CALL_BYTES), writer.targetLength() - writer.file().length);
         boolean succeeded = session.appendBytes(writer.file(), length)
                 && (random.nextInt(4) > 0 || session.syncFile(writer.file()));
         if (!succeeded || writer.file().length == writer.targetLength()) {
@@ -101,18 +97,11 @@ final class TaskWorkload {
             long firstOffset = file.getFirstReadableOffset();
             scanOffset = random.nextBoolean() ? firstOffset : random.nextLong(firstOffset, file.length + 1);
         }
-        int length = (int) chooseSize(RecordingSession.MAX_CALL_BYTES);
+        int length = (int) Workload.chooseSize(random, CallRecorder.MAX_CALL_BYTES);
         scannedFile = session.readRange(file, scanOffset, length) ? file : null;
         int expectedBytes = (int) Math.min(length, file.length - scanOffset);
         scanOffset += length;
         return expectedBytes;
-    }
-
-    /** Returns 1 to {@code maxBytes}: uniform in half of the calls, and log-uniform in the others. */
-    private long chooseSize(long maxBytes) {
-        return random.nextBoolean()
-                ? random.nextLong(maxBytes) + 1
-                : (long) Math.pow((double) maxBytes, random.nextDouble());
     }
 
     private long getSealedBytes() {

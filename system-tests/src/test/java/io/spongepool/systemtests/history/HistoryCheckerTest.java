@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -314,6 +315,78 @@ class HistoryCheckerTest {
         assertThat(listViolatedRules()).containsExactly(Report.Rule.P5);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "1, 0, IOException: discarded,",
+        "1, 100000, '', P2",
+        "0, 0, IOException: discarded, P2",
+        "1, 0, DataUnavailableException, P1"
+    })
+    void requiresPlainErrorOnlyInDiscardedPrefix(
+            long discardedBytes, int receivedBytes, String error, Report.Rule rule) {
+        addCall(Operation.DISCARD, new Event.Extent(1, 0, discardedBytes, 0), Event.Extent.NONE, "");
+        addRead(receivedBytes, CONTENT.computeChecksum(0, receivedBytes), error);
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false,", "true, false, P2", "false, true, P2"})
+    void rejectsOverwrittenOrTruncatedBytes(boolean staleRange, boolean staleTail, Report.Rule rule) {
+        FileContent content = FileContent.forOverwrite(TASK, 1);
+        addCall(
+                Operation.OVERWRITE,
+                new Event.Extent(1, 10, 20, content.computeChecksum(10, 20)),
+                Event.Extent.NONE,
+                "");
+        addCall(Operation.TRUNCATE, new Event.Extent(1, 0, 50, 0), Event.Extent.NONE, "");
+        addCall(Operation.TRUNCATE, new Event.Extent(1, 0, 80, 0), Event.Extent.NONE, "");
+        byte[] received = new byte[80];
+        CONTENT.fillBuffer(received, 0, staleTail ? 80 : 50);
+        byte[] range = new byte[20];
+        (staleRange ? CONTENT : content).fillBuffer(range, 10, range.length);
+        System.arraycopy(range, 0, received, 10, range.length);
+        CRC32 checksum = new CRC32();
+        checksum.update(received);
+        addRead(received.length, checksum.getValue(), "");
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"91000, 11,", "90000, 9,", "90000, 11, TENANT"})
+    void rejectsWriteFarAboveTotalLimit(long limitBytes, long delaySeconds, Report.Rule rule) {
+        addTotalLimit(limitBytes);
+        addCall(Operation.SYNC, new Event.Extent(1, 0, LENGTH, 0), Event.Extent.NONE, "");
+        nowMillis += delaySeconds * 1000;
+        addCall(
+                Operation.WRITE,
+                new Event.Extent(1, LENGTH, 1, CONTENT.computeChecksum(LENGTH, 1)),
+                Event.Extent.NONE,
+                "");
+        addCall(Operation.SYNC, new Event.Extent(1, 0, LENGTH + 1, 0), Event.Extent.NONE, "");
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"111000,", "112000, P4"})
+    void rejectsRefusalFarBelowTotalLimit(long limitBytes, Report.Rule rule) {
+        addTotalLimit(limitBytes);
+        nowMillis += 10_000;
+        addRoomSamples(0, 1, 1, 1);
+        nowMillis += 10_000;
+        addCall(Operation.SYNC, new Event.Extent(1, 0, LENGTH, 0), Event.Extent.NONE, "CapacityExceededException");
+        addRoomSamples(0, 1, 1, 1);
+        assertViolations(rule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"110, 11,", "111, 9,", "111, 11, TENANT"})
+    void rejectsLastingExcessOverMemoryLimit(long percent, long durationSeconds, Report.Rule rule) {
+        addSample(0, Map.of(Sample.MEMORY_LIMIT_PERCENT, percent));
+        nowMillis += durationSeconds * 1000;
+        addSample(0, Map.of(Sample.MEMORY_LIMIT_PERCENT, percent));
+        assertViolations(rule);
+    }
+
     @Test
     void rejectsSessionWithoutTask() {
         addSample(0, Map.of("SESSIONS", 2L));
@@ -369,6 +442,10 @@ class HistoryCheckerTest {
 
     private void addFault(Event.Phase phase, Operation operation, int nodeIndex, String actor) {
         addEvent(phase, operation, nodeIndex, actor, Event.Extent.NONE, "");
+    }
+
+    private void addTotalLimit(long limitBytes) {
+        addEvent(Event.Phase.BEGIN, Operation.TOTAL_LIMIT, 0, "load", new Event.Extent(0, 0, limitBytes, 0), "team:a");
     }
 
     private void addRoomSamples(long refusalCount, long ownerGib, long firstHolderGib, long secondHolderGib) {
