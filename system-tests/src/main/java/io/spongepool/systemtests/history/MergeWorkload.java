@@ -87,6 +87,8 @@ final class MergeWorkload implements Workload {
 
     private int readNextRange(Input input) {
         int length = random.nextInt(MAX_READ_BYTES) + 1;
+        // Read-ahead would hide a discard that has freed too much.
+        input.file.reopensInput = random.nextInt(DISCARD_INTERVAL) == 0;
         boolean succeeded = session.readRange(input.file, input.offset, length);
         input.offset += length;
         if (!succeeded || input.offset > input.file.length) {

@@ -26,6 +26,9 @@ final class RecordingSession {
         /** Whether the file has one stream, which discards what it has read or skipped. */
         boolean readOnce;
 
+        /** Makes the next read open a new stream, which has no read-ahead. */
+        boolean reopensInput;
+
         private @Nullable SpillFile file;
         private @Nullable SpillOutputStream output;
         private @Nullable SpillInputStream input;
@@ -112,7 +115,8 @@ final class RecordingSession {
     boolean readRange(FileHandle handle, long offset, int length) {
         Operation operation = handle.readOnce ? Operation.READ_ONCE : Operation.READ;
         return recorder.recordCall(operation, new Event.Extent(handle.index, offset, length, 0), () -> {
-            if ((offset == 0 && !handle.readOnce) || handle.input == null) {
+            if ((offset == 0 && !handle.readOnce) || handle.reopensInput || handle.input == null) {
+                handle.reopensInput = false;
                 handle.closeInput();
                 SpillFile file = requireNonNull(handle.file);
                 handle.input = handle.readOnce ? file.openReadOnceInputStream() : file.openInputStream();

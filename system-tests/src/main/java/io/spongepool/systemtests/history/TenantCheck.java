@@ -2,9 +2,11 @@ package io.spongepool.systemtests.history;
 
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -20,6 +22,7 @@ final class TenantCheck {
     /** Bounds on the stored bytes of a tenant's tasks, as changes by time. */
     private static final class Usage {
         final long limitBytes;
+        final Set<Integer> ownerIndexes = new HashSet<>();
         /** Acknowledged bytes until their deletion or discarding starts. */
         final NavigableMap<Long, Long> minBytes = new TreeMap<>(Map.of(0L, 0L));
         /** Bytes from the start of their write until their deletion has returned. */
@@ -68,7 +71,7 @@ final class TenantCheck {
             return false;
         }
         long fromMillis = Math.min(unacknowledgedMillis, call.getStartMillis()) - DELAY_MILLIS;
-        if (hasNodeFault(fromMillis, call.getEndMillis())) {
+        if (hasOwnerFault(usage, fromMillis, call.getEndMillis())) {
             fromMillis -= CLEANUP_MILLIS;
         }
         return listValues(usage.maxBytes, fromMillis, call.getEndMillis()).stream()
@@ -94,7 +97,7 @@ final class TenantCheck {
                     || write.begin().extent().length() == 0
                     || sync.getOperation() != Operation.SYNC
                     || !sync.isSuccessful()
-                    || hasNodeFault(fromMillis, sync.getEndMillis())) {
+                    || hasOwnerFault(usage, fromMillis, sync.getEndMillis())) {
                 continue;
             }
             long percent = listValues(usage.minBytes, fromMillis, sync.getEndMillis()).stream()
@@ -133,6 +136,7 @@ final class TenantCheck {
     }
 
     private void addTask(Usage usage, List<Interval> calls) {
+        usage.ownerIndexes.add(calls.get(0).getNodeIndex());
         Map<Integer, FileUsage> files = new HashMap<>();
         for (Interval call : calls) {
             Event.Extent extent = call.begin().extent();
@@ -170,6 +174,13 @@ final class TenantCheck {
             usage.minBytes.merge(lastCall.getStartMillis(), -file.getMinBytes(), Long::sum);
             usage.maxBytes.merge(freeMillis, -file.writtenBytes, Long::sum);
         }
+    }
+
+    /** It assumes that one tracker answers while no owner is faulty. */
+    private boolean hasOwnerFault(Usage usage, long fromMillis, long toMillis) {
+        return history.listNodeFaults().stream()
+                .anyMatch(fault ->
+                        usage.ownerIndexes.contains(fault.getNodeIndex()) && fault.hasOverlap(fromMillis, toMillis));
     }
 
     private boolean hasNodeFault(long fromMillis, long toMillis) {

@@ -156,8 +156,8 @@ class CombinedFaultCheck extends FaultTestBase {
             loadKinds.add(new LoadKind(
                     owner,
                     true,
-                    "--tenant=team:merge --total-limit=" + UNREACHED_LIMIT
-                            + " --merge --tasks=1 --data=80m --rate=" + (index == 0 ? "48m" : "4m")));
+                    "--tenant=team:merge --total-limit=" + UNREACHED_LIMIT + " --merge --tasks=1 --data=80m --rate="
+                            + (index == 0 ? "48m" : "4m")));
         }
         for (int index = 0; index < 2; index++) {
             int owner = OWNERS.get(Math.floorMod(seed + index, OWNERS.size()));
