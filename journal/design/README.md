@@ -9,6 +9,7 @@ Each file has one problem, the options that were tried with their figures, and t
 - [The limit that the benchmark prints](benchmark-limit.md)
 - [Baseline](baseline.md)
 - [A fair baseline on several disks](striped-baseline.md)
+- [The peak on workers with 4 and 12 disks](many-disks.md)
 - [A fair comparison with HDFS and Valkey](peers.md)
 - [Six tasks of 15 GiB on 14 machines](true-size.md)
 - [From 20 to 1,000 real nodes](scaling.md)
