@@ -110,6 +110,12 @@ public final class SimulatedMemory extends SlotStore implements MemoryStore {
     }
 
     @Override
+    void unpinSlots() {
+        super.unpinSlots();
+        pinnedFreeSlots.clear();
+    }
+
+    @Override
     public void erase() {
         super.erase();
         pinnedFreeSlots.clear();

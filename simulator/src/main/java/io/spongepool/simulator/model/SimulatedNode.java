@@ -207,6 +207,7 @@ public final class SimulatedNode implements EventLog {
 
     public void kill() {
         process.kill();
+        reservedMemory.unpinSlots();
         cleanCopies.erase();
         poolCopies.erase();
         prefetchedChunks.erase();

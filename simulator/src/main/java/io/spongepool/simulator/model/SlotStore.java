@@ -66,6 +66,11 @@ public abstract class SlotStore implements ChunkStore {
         return slots.values().stream().anyMatch(slot -> slot.content.hasSource(source));
     }
 
+    /** The payloads of a process end with it. */
+    void unpinSlots() {
+        slots.values().forEach(slot -> slot.pinCount = 0);
+    }
+
     public void erase() {
         List.copyOf(slots.keySet()).forEach(this::removeSlot);
     }
