@@ -118,6 +118,11 @@ public final class NodeCore {
         owner.flushStaging(retry);
     }
 
+    /** See {@link Owner#hasBacklog}. */
+    public boolean hasBacklog(SessionId id) {
+        return owner.hasBacklog(id);
+    }
+
     public GrantService getGrantService() {
         return owner.getGrantService();
     }

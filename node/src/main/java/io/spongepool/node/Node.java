@@ -52,6 +52,7 @@ import io.spongepool.node.storage.memory.LazyFreePrefetchStore;
 import io.spongepool.node.storage.payload.NativeChunkCodec;
 import io.spongepool.node.storage.payload.ParityProcessor;
 import io.spongepool.node.tenant.TenantResolver;
+import io.spongepool.protocol.SessionId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -106,7 +107,7 @@ final class Node {
         network = resources.registerResource(bindNetwork());
         EarlyLeaseRenewer earlyRenewer = startEarlyRenewals();
 
-        stores = NodeStores.open(config, prepared.mirror(), runtime);
+        stores = NodeStores.open(config, prepared.mirror(), runtime, this::hasBacklog);
         nodeCore = createCore();
         admin = nodeCore.getAdminService();
         SeedFile seedFile = restoreCoreFiles();
@@ -192,6 +193,10 @@ final class Node {
         restorers.add(prepared.tlsRecord()::restoreFile);
         restorers.add(addressFile::restoreFile);
         return renewer;
+    }
+
+    private boolean hasBacklog(SessionId sessionId) {
+        return nodeCore.hasBacklog(sessionId);
     }
 
     private NodeCore createCore() throws IOException {

@@ -201,6 +201,14 @@ public final class Owner {
         context.schedule(STAGING_RETRY_NANOS, retry);
     }
 
+    /** Returns whether staged chunks of the session are being placed, or wait for that. */
+    public boolean hasBacklog(SessionId id) {
+        Session session = sessions.find(id);
+        return session != null
+                && (session.getFlushingBytes().get() > 0
+                        || !session.getFlushableFiles().isEmpty());
+    }
+
     public void onCleanCopiesLost(PeerMessage.CleanCopiesLost report) {
         cleanCopies.onCopiesLost(report);
     }

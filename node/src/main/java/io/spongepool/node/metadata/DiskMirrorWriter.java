@@ -11,26 +11,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the log, and the staged chunks of sessions that write slowly or not at all, to a {@link DiskMirror}. The chunks of a fast
- * writer are left out: no asynchronous copy could have its latest ones, without which the task fails anyway. Runs on the core
- * executor, so that no slot changes during its copy. See journal/design/tmpfs-mirror.md.
+ * Copies the log, and the staged chunks that {@link SessionActivity} selects, to a {@link DiskMirror}. Runs on the core executor, so
+ * that no slot changes during its copy. See journal/design/tmpfs-mirror.md.
  */
 public final class DiskMirrorWriter {
-    static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Between two copies of the log's new records. They reach only the page cache, so a shorter interval adds no seeks. */
+    static final long LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** A session that has staged nothing for this long gets copies of all its chunks. */
-    static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
-    /** A session with at most this many bytes without a copy need not be idle. */
-    static final int SLOW_WRITER_BYTES = 512 << 10;
+    /** Between two scans of staging, which take time for each chunk. */
+    static final long SCAN_INTERVAL_NANOS = 5 * LOG_INTERVAL_NANOS;
 
     /** The least that a chunk counts for, since each copy is a file. */
     private static final int MIN_CHARGED_BYTES = 16 << 10;
@@ -93,15 +88,20 @@ public final class DiskMirrorWriter {
     private final DiskAccounting accounting;
     private final Scheduler scheduler;
     private final LocalChunkTable stagedChunks = StagedChunk.createTable();
-    private final Map<SessionId, Long> lastWriteNanos = new HashMap<>();
-    private @Nullable Map<StagedChunk, Integer> previousLengths;
+    private final SessionActivity activity;
     private @Nullable Progress progress;
     private boolean scheduled;
     private int remainingPassBytes;
+    private long nextScanNanos;
 
     /** Create it before {@code log} is replayed. */
     public DiskMirrorWriter(
-            MappedMetadataLog log, MappedMemoryStore staging, DiskAccounting accounting, Scheduler scheduler) {
+            MappedMetadataLog log,
+            MappedMemoryStore staging,
+            SessionActivity activity,
+            DiskAccounting accounting,
+            Scheduler scheduler) {
+        this.activity = activity;
         this.accounting = accounting;
         this.log = log;
         this.staging = staging;
@@ -111,6 +111,7 @@ public final class DiskMirrorWriter {
 
     void setMirror(DiskMirror mirror, Site site) {
         progress = new Progress(mirror, site);
+        nextScanNanos = scheduler.getNanos();
         runPass();
     }
 
@@ -118,7 +119,9 @@ public final class DiskMirrorWriter {
     void checkMirror() {
         if (progress != null && progress.committed) {
             progress.mirror.checkFile(DiskMirror.LOG_NAMES.get(progress.nameIndex));
-            if (progress.copiedBytes > 0) {
+            // A compaction appends no record.
+            if (progress.copiedBytes > 0
+                    || progress.generation != log.getActiveFile().getGeneration()) {
                 progress.mirror.sampleSpace();
                 schedulePass(0);
             }
@@ -139,7 +142,7 @@ public final class DiskMirrorWriter {
 
     private void onRecord(LogRecord record) {
         stagedChunks.addRecord(record);
-        schedulePass(INTERVAL_NANOS);
+        schedulePass(LOG_INTERVAL_NANOS);
     }
 
     private void schedulePass(long delayNanos) {
@@ -158,9 +161,13 @@ public final class DiskMirrorWriter {
             progress = null;
         } else if (current.mirror.isBusy()) {
             schedulePass(BACKLOG_INTERVAL_NANOS);
+        } else if (remainingPassBytes > 0 && scheduler.getNanos() - nextScanNanos < 0) {
+            copyLog(current);
+            schedulePass(LOG_INTERVAL_NANOS);
         } else {
+            nextScanNanos = scheduler.getNanos() + SCAN_INTERVAL_NANOS;
             if (!copyChanges(current, false)) {
-                schedulePass(remainingPassBytes > 0 ? INTERVAL_NANOS : BACKLOG_INTERVAL_NANOS);
+                schedulePass(remainingPassBytes > 0 ? LOG_INTERVAL_NANOS : BACKLOG_INTERVAL_NANOS);
             }
             current.mirror.sampleSpace();
         }
@@ -169,7 +176,7 @@ public final class DiskMirrorWriter {
     /** Returns whether the mirror lacks nothing now. */
     private boolean copyChanges(Progress current, boolean includesFastWriters) {
         Map<StagedChunk, Integer> lengths = StagedChunk.listLengths(stagedChunks);
-        recordWrites(lengths);
+        activity.recordScan(lengths, scheduler.getNanos());
         remainingPassBytes = MAX_PASS_BYTES;
         long capRoomBytes = updateSizeCap(current);
         if (capRoomBytes < 0
@@ -183,8 +190,11 @@ public final class DiskMirrorWriter {
         for (Map.Entry<SessionId, List<StagedChunk>> entry :
                 listUncopiedChunks(current, lengths).entrySet()) {
             List<StagedChunk> chunks = entry.getValue();
-            boolean due = includesFastWriters || isIdle(entry.getKey()) || isSlowWriter(current, chunks, lengths);
-            chunksComplete &= due && copyChunks(current, chunks, lengths, roomBytes);
+            List<StagedChunk> dueChunks = includesFastWriters
+                    ? chunks
+                    : activity.selectDueChunks(
+                            entry.getKey(), chunks, chunk -> getChargedBytes(current, chunk, lengths));
+            chunksComplete &= copyChunks(current, dueChunks, lengths, roomBytes) && dueChunks.size() == chunks.size();
         }
         if (!copyLog(current)) {
             remainingPassBytes = 0;
@@ -225,21 +235,6 @@ public final class DiskMirrorWriter {
         return ((long) length + NativeFile.BLOCK_BYTES - 1) & -NativeFile.BLOCK_BYTES;
     }
 
-    /** The chunks of the first pass count as idle, because the previous process's mirror may have them and is about to be deleted. */
-    private void recordWrites(Map<StagedChunk, Integer> lengths) {
-        Map<StagedChunk, Integer> previous = previousLengths == null ? lengths : previousLengths;
-        Set<SessionId> sessionIds = new HashSet<>();
-        long now = scheduler.getNanos();
-        lengths.forEach((chunk, length) -> {
-            sessionIds.add(chunk.sessionId());
-            if (!length.equals(previous.get(chunk))) {
-                lastWriteNanos.put(chunk.sessionId(), now);
-            }
-        });
-        lastWriteNanos.keySet().retainAll(sessionIds);
-        previousLengths = lengths;
-    }
-
     private static Map<SessionId, List<StagedChunk>> listUncopiedChunks(
             Progress current, Map<StagedChunk, Integer> lengths) {
         Map<SessionId, List<StagedChunk>> chunksBySession = new HashMap<>();
@@ -253,18 +248,9 @@ public final class DiskMirrorWriter {
         return chunksBySession;
     }
 
-    private boolean isIdle(SessionId sessionId) {
-        Long writeNanos = lastWriteNanos.get(sessionId);
-        return writeNanos == null || scheduler.getNanos() - writeNanos >= IDLE_NANOS;
-    }
-
-    private static boolean isSlowWriter(Progress current, List<StagedChunk> chunks, Map<StagedChunk, Integer> lengths) {
-        long bytes = 0;
-        for (StagedChunk chunk : chunks) {
-            bytes += Math.max(
-                    MIN_CHARGED_BYTES, lengths.getOrDefault(chunk, 0) - current.copiedLengths.getOrDefault(chunk, 0));
-        }
-        return bytes <= SLOW_WRITER_BYTES;
+    private static int getChargedBytes(Progress current, StagedChunk chunk, Map<StagedChunk, Integer> lengths) {
+        return Math.max(
+                MIN_CHARGED_BYTES, lengths.getOrDefault(chunk, 0) - current.copiedLengths.getOrDefault(chunk, 0));
     }
 
     /** Returns false if the pass, or {@code roomBytes} for all copies, has no room for all of them. */

@@ -9,6 +9,7 @@ import io.spongepool.node.metadata.DiskMirrorKeeper;
 import io.spongepool.node.metadata.DiskMirrorWriter;
 import io.spongepool.node.metadata.LogQuarantine;
 import io.spongepool.node.metadata.MappedMetadataLog;
+import io.spongepool.node.metadata.SessionActivity;
 import io.spongepool.node.recovery.MountRecord;
 import io.spongepool.node.recovery.OverflowDirectories;
 import io.spongepool.node.runtime.CoreExecutor;
@@ -19,11 +20,13 @@ import io.spongepool.node.storage.memory.LazyFreeStore;
 import io.spongepool.node.storage.memory.MappedMemoryStore;
 import io.spongepool.node.storage.memory.MemoryDirectory;
 import io.spongepool.node.storage.memory.MirrorDirectory;
+import io.spongepool.protocol.SessionId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +47,9 @@ public record NodeStores(
     private static final Logger LOG = LoggerFactory.getLogger(NodeStores.class);
 
     /** The disks come first, because the log and staging overflow to them. */
-    public static NodeStores open(NodeConfig config, MirrorLocation mirror, NodeRuntime runtime) throws IOException {
+    public static NodeStores open(
+            NodeConfig config, MirrorLocation mirror, NodeRuntime runtime, Predicate<SessionId> hasBacklog)
+            throws IOException {
         Path memoryDirectory = config.get(Settings.MEMORY_DIRECTORY);
         List<Path> diskDirectories = config.get(Settings.DISK_DIRECTORIES);
         CoreExecutor core = runtime.core();
@@ -84,7 +89,12 @@ public record NodeStores(
                         config.get(Settings.DISK_RESERVE),
                         config.getStagingBytes()),
                 config.get(Settings.MIRROR_USE_DISKS)
-                        ? new DiskMirrorWriter(metadataLog, staging, new MirrorAccounting(disk), core)
+                        ? new DiskMirrorWriter(
+                                metadataLog,
+                                staging,
+                                new SessionActivity(config.getStagingBytes(), hasBacklog),
+                                new MirrorAccounting(disk),
+                                core)
                         : null,
                 core,
                 mirror.sharesTmpfs(),

@@ -31,13 +31,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The test's thread is the core executor, and each pass advances its clock by one interval. */
+/** The test's thread is the core executor, and each pass advances its clock by the interval between scans. */
 class DiskMirrorWriterTest {
     private final StoreDriver driver = new StoreDriver();
     private final List<Runnable> timers = new ArrayList<>();
     private long nowNanos;
     private long freedBytes;
     private long minFreeBytes;
+    private boolean hasBacklog;
     private long capBytes = Long.MAX_VALUE;
 
     @TempDir(factory = TmpfsDirectoryFactory.class)
@@ -68,17 +69,18 @@ class DiskMirrorWriterTest {
                 freedBytes += bytes;
             }
         };
-        writer = new DiskMirrorWriter(log, staging, accounting, new Scheduler() {
-            @Override
-            public long getNanos() {
-                return nowNanos;
-            }
+        writer = new DiskMirrorWriter(
+                log, staging, new SessionActivity(128 * MIB, sessionId -> hasBacklog), accounting, new Scheduler() {
+                    @Override
+                    public long getNanos() {
+                        return nowNanos;
+                    }
 
-            @Override
-            public void schedule(long delayNanos, Runnable task) {
-                timers.add(task);
-            }
-        });
+                    @Override
+                    public void schedule(long delayNanos, Runnable task) {
+                        timers.add(task);
+                    }
+                });
         log.replay(record -> {});
         log.compact(List.of(new LogRecord.Started(5, 3), createSession(1), createSession(2))::forEach);
     }
@@ -95,6 +97,7 @@ class DiskMirrorWriterTest {
         startMirror();
         List<StoreDriver.Chunk> chunks = new ArrayList<>();
         StoreDriver.Chunk slowChunk = stageChunk(2, 0, 64 * KIB);
+        hasBacklog = true;
         for (int index = 0; index < 6; index++) {
             chunks.add(stageChunk(1, index, MIB));
             runPass();
@@ -110,6 +113,75 @@ class DiskMirrorWriterTest {
         log.append(new LogRecord.FileDeleted(1, 0));
         runAllPasses();
         assertThat(listCopies()).hasSize(1);
+    }
+
+    @Test
+    void copiesOldChunksWhileTheirWriterGoesOn() throws IOException {
+        startMirror();
+        for (int index = 0; index < 12; index++) {
+            stageChunk(1, index, MIB);
+            runPass();
+            assertThat(listCopies()).hasSize(Math.max(0, index - 3));
+        }
+    }
+
+    @Test
+    void leavesOutLargeBurstUntilItsWriterIsIdle() throws IOException {
+        startMirror();
+        for (int index = 0; index < 9; index++) {
+            stageChunk(1, index, MIB);
+        }
+
+        for (int count = 0; count < 3; count++) {
+            runPass();
+            assertThat(listCopies()).isEmpty();
+        }
+        runPass();
+        assertThat(listCopies()).isNotEmpty();
+        runAllPasses();
+
+        assertThat(listCopies()).hasSize(9);
+    }
+
+    @Test
+    void leavesOutLargeBacklogUntilItStalls() throws IOException {
+        hasBacklog = true;
+        startMirror();
+        for (int index = 0; index < 9; index++) {
+            stageChunk(1, index, MIB);
+        }
+
+        for (int count = 0; count < 20; count++) {
+            runPass();
+        }
+        assertThat(listCopies()).isEmpty();
+        runAllPasses();
+
+        assertThat(listCopies()).hasSize(9);
+    }
+
+    @Test
+    void copiesLogThatWasCompactedWhileIdle() throws IOException {
+        startMirror();
+        log.append(SampleRecords.createCopyStored(0));
+        runAllPasses();
+        log.compact(List.<LogRecord>of(new LogRecord.Started(5, 3))::forEach);
+
+        writer.checkMirror();
+        runAllPasses();
+
+        assertThat(countMirroredHeldChunks()).isZero();
+    }
+
+    @Test
+    void copiesLogBetweenScans() throws IOException {
+        startMirror();
+        log.append(SampleRecords.createCopyStored(0));
+
+        runTimers(DiskMirrorWriter.LOG_INTERVAL_NANOS);
+        waitUntilMirrorIsIdle();
+
+        assertThat(countMirroredHeldChunks()).isOne();
     }
 
     @Test
@@ -192,7 +264,7 @@ class DiskMirrorWriterTest {
 
         for (int index = 0; index < 40; index++) {
             stageChunk(1, index, MIB);
-            runTimers();
+            runTimers(DiskMirrorWriter.SCAN_INTERVAL_NANOS);
         }
         writer.flushMirror(Duration.ofMillis(10));
 
@@ -220,15 +292,15 @@ class DiskMirrorWriterTest {
         return chunk;
     }
 
-    private void runTimers() {
-        nowNanos += DiskMirrorWriter.INTERVAL_NANOS;
+    private void runTimers(long elapsedNanos) {
+        nowNanos += elapsedNanos;
         List<Runnable> dueTimers = List.copyOf(timers);
         timers.clear();
         dueTimers.forEach(Runnable::run);
     }
 
     private void runPass() {
-        runTimers();
+        runTimers(DiskMirrorWriter.SCAN_INTERVAL_NANOS);
         waitUntilMirrorIsIdle();
     }
 
