@@ -67,16 +67,9 @@ final class LossReportTest {
             LocalNode owner = cluster.getNode(0);
             SeededFile file = SeededFile.writeFile(session, 2, 1);
             owner.kill();
-            // The node would restore the log from its mirror or its disk mirror.
-            for (Path root : List.of(
-                    owner.getMemoryDirectory(), owner.findMirrorDirectory().orElseThrow(), owner.getDirectory())) {
-                try (Stream<Path> paths = Files.walk(root)) {
-                    for (Path log : paths.filter(
-                                    path -> path.getFileName().toString().startsWith("metadata-"))
-                            .toList()) {
-                        Files.delete(log);
-                    }
-                }
+            owner.deleteMirrors();
+            for (Path log : listFiles(owner.getMemoryDirectory(), "metadata-")) {
+                Files.delete(log);
             }
             owner.start();
 

@@ -114,7 +114,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static void deleteDirectory(Path directory) throws IOException {
+    static void deleteDirectory(Path directory) throws IOException {
         deleteContents(directory);
         // It can be a mount point, like those in deleteContents.
         directory.toFile().delete();

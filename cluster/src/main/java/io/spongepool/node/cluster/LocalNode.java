@@ -161,7 +161,6 @@ public final class LocalNode {
         terminateProcess("CONT", "TERM");
     }
 
-    /** Kills the process and starts a new one. */
     /** Kills the node and deletes its chunk files, as if its machine had been replaced. */
     public void killAndEraseChunks() throws IOException {
         kill();
@@ -172,6 +171,30 @@ public final class LocalNode {
         }
     }
 
+    /** Kills the node and deletes all that it stores, so that its tasks lose their staged bytes too. */
+    public void killAndEraseData() throws IOException {
+        kill();
+        deleteMirrors();
+        LocalCluster.deleteContents(getMemoryDirectory());
+        LocalCluster.deleteContents(getDiskDirectory());
+    }
+
+    /** Deletes the mirror of a stopped node, and its disk mirrors in the default disk directory and beside the socket. */
+    public void deleteMirrors() throws IOException {
+        List<Path> mirrors = new ArrayList<>(findMirrorDirectory().stream().toList());
+        for (Path parent : List.of(getDiskDirectory(), Path.of(getSocket() + ".overflow"))) {
+            if (Files.isDirectory(parent)) {
+                try (DirectoryStream<Path> diskMirrors = Files.newDirectoryStream(parent, "disk-mirror-*")) {
+                    diskMirrors.forEach(mirrors::add);
+                }
+            }
+        }
+        for (Path mirror : mirrors) {
+            LocalCluster.deleteDirectory(mirror);
+        }
+    }
+
+    /** Kills the process and starts a new one. */
     public void restart() throws IOException {
         kill();
         start();

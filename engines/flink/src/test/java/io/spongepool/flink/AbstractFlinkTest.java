@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.apache.flink.util.FileUtils;
 import org.junit.jupiter.api.Test;
 
 /** The tests that run on both release lines of Flink. */
@@ -169,10 +168,7 @@ abstract class AbstractFlinkTest extends AbstractAgentTest {
 
     /** Loses every file of every task, also those that are still being written. */
     private void eraseOwner() throws IOException {
-        getOwner().kill();
-        FileUtils.cleanDirectory(getOwner().getMemoryDirectory().toFile());
-        FileUtils.cleanDirectory(getOwner().getDiskDirectory().toFile());
-        FileUtils.deleteDirectory(getOwner().findMirrorDirectory().orElseThrow().toFile());
+        getOwner().killAndEraseData();
         getOwner().start();
     }
 

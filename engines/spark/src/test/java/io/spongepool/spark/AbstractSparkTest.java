@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,11 +198,7 @@ abstract class AbstractSparkTest extends AbstractAgentTest {
         try (JobProcess job = startJob("ignored-failures", getAgentOptions(), settings)) {
             job.waitForBarrier();
             // Unlike the loss of lenders, this also loses the spills that are still staged.
-            getOwner().kill();
-            FileUtils.deleteDirectory(
-                    getOwner().findMirrorDirectory().orElseThrow().toFile());
-            FileUtils.deleteDirectory(getOwner().getMemoryDirectory().toFile());
-            FileUtils.cleanDirectory(getOwner().getDiskDirectory().toFile());
+            getOwner().killAndEraseData();
             getOwner().start();
             job.releaseBarrier();
 

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.hadoop.fs.FileUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -158,10 +157,7 @@ class TezTest extends AbstractYarnTest {
         JobBarrier.releaseTasks(directory);
         client.waitUntil(() -> yarn.findLogLines("sent hash").stream()
                 .anyMatch(line -> line.contains("_00_00000" + (FILE_COUNT - 1))));
-        getOwner().kill();
-        FileUtil.fullyDeleteContents(getOwner().getDiskDirectory().toFile());
-        FileUtil.fullyDeleteContents(getOwner().getMemoryDirectory().toFile());
-        FileUtil.fullyDelete(getOwner().findMirrorDirectory().orElseThrow().toFile());
+        getOwner().killAndEraseData();
         getOwner().start();
 
         JobResult result = waitForWordCount(client);

@@ -34,11 +34,8 @@ class CleanupTest extends FaultTestBase {
     @Test
     void freesChunksOfRebootedOwnerMachine() throws Exception {
         killOwnerMachine();
-        Commands.runCommand(
-                "rm",
-                "-r",
-                cluster.getNode(OWNER).getMemoryDirectory(),
-                cluster.getNode(OWNER).findMirrorDirectory().orElseThrow());
+        cluster.getNode(OWNER).deleteMirrors();
+        Commands.runCommand("rm", "-r", cluster.getNode(OWNER).getMemoryDirectory());
         cluster.startNode(OWNER);
     }
 

@@ -76,9 +76,10 @@ class StorageFaultTest extends FaultTestBase {
         Instant releaseTime = Instant.now();
         cluster.startLoad(OWNER, "--rate=16m");
         RecordedCluster.waitUntil(
-                "the node creates a file in the recovered directory",
+                "the node creates a chunk file in the recovered directory",
                 Duration.ofMinutes(2),
-                () -> Commands.runCommand("sh", "-c", "stat -c %W \"$0\"/* 2>/dev/null || true", disk.getDirectory())
+                () -> Commands.runCommand(
+                                "sh", "-c", "stat -c %W \"$0\"/chunks-* 2>/dev/null || true", disk.getDirectory())
                         .lines()
                         .anyMatch(birthSeconds -> Long.parseLong(birthSeconds) > releaseTime.getEpochSecond()));
         killSecondMachineAfterRepair();
@@ -166,10 +167,7 @@ class StorageFaultTest extends FaultTestBase {
             bytes[30] ^= 1;
             Files.write(file, bytes);
         }
-        // The node would restore the log from its mirror or its disk mirror.
-        Commands.runCommand(
-                "rm", "-r", cluster.getNode(nodeIndex).findMirrorDirectory().orElseThrow());
-        Commands.runCommand("find", cluster.getNode(nodeIndex).getDirectory(), "-path", "*/disk-mirror-*", "-delete");
+        cluster.getNode(nodeIndex).deleteMirrors();
         cluster.startNode(nodeIndex);
         waitForLogMessage(nodeIndex, "The node discards its state");
         if (errorsExpected) {
@@ -229,15 +227,23 @@ class StorageFaultTest extends FaultTestBase {
                         nodeIndex,
                         "disk.directories",
                         disk.getDirectory() + "," + directory.resolve("node-" + nodeIndex + "/disk")));
-        long freeBytes = disk.getDirectory().toFile().getFreeSpace();
         startLoads("--data=256m", "--defer-reads");
         RecordedCluster.waitUntil(
                 "the loop device holds chunks",
                 Duration.ofMinutes(2),
-                () -> disk.getDirectory().toFile().getFreeSpace() < freeBytes - 16 * MIB);
+                () -> measureChunkBytes(disk.getDirectory()) > 16 * MIB);
         waitForMetric(LENDER, "LENT_BYTES", 8 * MIB);
         startReads();
         return disk;
+    }
+
+    /** The directory can also have the disk mirror. */
+    private static long measureChunkBytes(Path parent) throws IOException {
+        try (Stream<Path> paths = Files.list(parent)) {
+            return Commands.measureAllocatedBytes(
+                    paths.filter(path -> path.getFileName().toString().startsWith("chunks-"))
+                            .toList());
+        }
     }
 
     /** Reads avoid a holder for some seconds after its pause, so the tasks must run until one meets a flipped bit. */

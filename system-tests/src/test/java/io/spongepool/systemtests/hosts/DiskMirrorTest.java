@@ -56,13 +56,13 @@ class DiskMirrorTest {
     @Test
     void keepsPlacedAndStagedBytesThroughRepeatedRemovals() throws IOException {
         try (SpillSession session = Tasks.openSession(node)) {
-            SpillFile placedFile = writeFile(session, 1, 40 * MIB);
+            SpillFile placedFile = writePlacedFile(session, 1, 40 * MIB);
             SpillFile stagedFile = session.createFile();
             try (SpillOutputStream output = stagedFile.openOutputStream()) {
                 for (int length : List.of(100_000, 200_000, 300_000)) {
                     writeRange(output, 2, length - 100_000, length);
                     output.sync();
-                    killNodeOnceMirrorIsCurrent();
+                    killNodeOnceMirrorHas(length);
                     emptyTmpfs();
                     node.start();
                 }
@@ -91,10 +91,7 @@ class DiskMirrorTest {
             if (stops) {
                 node.stop();
             } else {
-                await().atMost(Tasks.TIMEOUT)
-                        .ignoreExceptions()
-                        .until(() -> countMirroredStagingBytes() == node.getMetric("APPENDED_BYTES_TOTAL"));
-                killNodeOnceMirrorIsCurrent();
+                killNodeOnceMirrorHas(node.getMetric("APPENDED_BYTES_TOTAL"));
             }
             emptyTmpfs();
 
@@ -114,13 +111,13 @@ class DiskMirrorTest {
             SpillOutputStream output = session.createFile().openOutputStream();
             writeRange(output, 1, 0, 10_000);
             output.sync();
-            killNodeOnceMirrorIsCurrent();
+            killNodeOnceMirrorHas(10_000);
             Path outdated = listMirrors().get(0);
             Commands.runCommand("cp", "-a", outdated, directory.resolve("outdated"));
             node.start();
             writeRange(output, 1, 10_000, 20_000);
             output.sync();
-            killNodeOnceMirrorIsCurrent();
+            killNodeOnceMirrorHas(20_000);
             Commands.runCommand("rm", "-r", listMirrors().get(0));
             Files.move(directory.resolve("outdated"), outdated);
             emptyTmpfs();
@@ -140,7 +137,7 @@ class DiskMirrorTest {
             try (SpillOutputStream output = file.openOutputStream()) {
                 writeRange(output, 1, 0, 100_000);
                 output.sync();
-                killNodeOnceMirrorIsCurrent();
+                killNodeOnceMirrorHas(100_000);
                 Files.delete(node.getMemoryDirectory().resolve("segment-0"));
                 Files.delete(node.findMirrorDirectory().orElseThrow().resolve("segment-0"));
 
@@ -154,15 +151,14 @@ class DiskMirrorTest {
     @Test
     void keepsLogInsteadOfMirrorThatHasNoneOfItsStagedChunks() throws IOException {
         try (SpillSession session = Tasks.openSession(node)) {
-            writeFile(session, 1, 100_000).delete();
-            await().atMost(Tasks.TIMEOUT).ignoreExceptions().until(this::isMirrorCurrent);
+            writePlacedFile(session, 1, 100_000).delete();
+            waitUntilMirrorHas(0);
             Commands.runCommand("cp", "-a", listMirrors().get(0), directory.resolve("outdated"));
-            SpillFile placedFile = writeFile(session, 2, 3 * MIB);
-            await().atMost(Tasks.TIMEOUT).until(() -> node.getMetric("STAGING_BYTES") == 0);
+            SpillFile placedFile = writePlacedFile(session, 2, 3 * MIB);
             SpillOutputStream output = session.createFile().openOutputStream();
             writeRange(output, 3, 0, 100_000);
             output.sync();
-            killNodeOnceMirrorIsCurrent();
+            killNodeOnceMirrorHas(100_000);
             Path mirror = listMirrors().get(0);
             Commands.runCommand("rm", "-r", mirror);
             Files.move(directory.resolve("outdated"), mirror);
@@ -180,19 +176,19 @@ class DiskMirrorTest {
     void failsOnlyLaterWritesAfterRestoreOfOutdatedMirror() throws IOException {
         try (SpillSession earlySession = Tasks.openSession(node);
                 SpillSession lateSession = Tasks.openSession(node)) {
-            SpillFile earlyFile = writeFile(earlySession, 1, 100_000);
+            SpillFile earlyFile = writePlacedFile(earlySession, 1, 100_000);
             SpillFile growingFile = lateSession.createFile();
             SpillOutputStream output = growingFile.openOutputStream();
             writeRange(output, 2, 0, 100_000);
             output.sync();
-            killNodeOnceMirrorIsCurrent();
+            killNodeOnceMirrorHas(100_000);
             Path outdated = listMirrors().get(0);
             Commands.runCommand("cp", "-a", outdated, directory.resolve("outdated"));
             node.start();
             writeRange(output, 2, 100_000, 3 * MIB);
             output.close();
             SpillFile lateFile = writeFile(lateSession, 3, 100_000);
-            killNodeOnceMirrorIsCurrent();
+            killNodeOnceMirrorHas(0);
             Commands.runCommand("rm", "-r", listMirrors().get(0));
             Files.move(directory.resolve("outdated"), outdated);
             emptyTmpfs();
@@ -213,11 +209,11 @@ class DiskMirrorTest {
     @Test
     void replacesRemovedMirrorWithOneBesideSocket() throws IOException {
         try (SpillSession session = Tasks.openSession(node)) {
-            SpillFile file = writeFile(session, 1, 3 * MIB);
-            await().atMost(Tasks.TIMEOUT).ignoreExceptions().until(this::isMirrorCurrent);
+            SpillFile file = writePlacedFile(session, 1, 3 * MIB);
+            waitUntilMirrorHas(0);
             Path first = listMirrors().get(0);
             Commands.runCommand("rm", "-r", first);
-            killNodeOnceMirrorIsCurrent();
+            killNodeOnceMirrorHas(0);
             assertThat(listMirrors()).isNotEmpty().doesNotContain(first);
             emptyTmpfs();
 
@@ -227,12 +223,29 @@ class DiskMirrorTest {
         }
     }
 
-    private void killNodeOnceMirrorIsCurrent() throws IOException {
-        await().atMost(Tasks.TIMEOUT).ignoreExceptions().until(this::isMirrorCurrent);
+    /** Afterwards the mirror has no copies, so that it counts only later bytes. */
+    private SpillFile writePlacedFile(SpillSession session, int seed, long length) throws IOException {
+        SpillFile file = writeFile(session, seed, length);
+        await().atMost(Tasks.TIMEOUT)
+                .ignoreExceptions()
+                .until(() ->
+                        node.getMetric("STAGING_BYTES") == 0 && isMirrorCurrent() && countMirroredStagingBytes() == 0);
+        return file;
+    }
+
+    private void killNodeOnceMirrorHas(long stagedBytes) throws IOException {
+        waitUntilMirrorHas(stagedBytes);
         node.kill();
     }
 
-    /** A header has the checksum of its log, and a slow writer's staged bytes precede their records. */
+    /** The log is copied more often than the staged bytes. */
+    private void waitUntilMirrorHas(long stagedBytes) {
+        await().atMost(Tasks.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> isMirrorCurrent() && countMirroredStagingBytes() >= stagedBytes);
+    }
+
+    /** A header has the checksum of its log. */
     private boolean isMirrorCurrent() throws IOException {
         List<Path> mirrors = listMirrors();
         if (mirrors.size() != 1 || mirrors.get(0).toString().endsWith(".incomplete")) {
