@@ -42,6 +42,9 @@ ranks no writers. Owners had taken free disk space for "room" in four places, wh
 Reporting it as disk space would have needed no change in the owners, but a session above its memory quota would then have filled it. Now the quota yields only
 where no disk has room. Otherwise the append would wait for ever, because the sweep finds room that the session may not use.
 
+A repair above a quota ignored reserved memory too, and so shared a rack until the next scan moved the chunk there anyway. It now goes there at once.
+In the seed that led to this, the owner's disk also had 76 KiB free, of which the node offered repairs only 4 KiB. That was not traced.
+
 The repair reserve extends to it. Wrong guess: that every degraded stripe is then repaired while a writer fills the cluster. Two stripes stayed degraded,
 and the same test fails with disks of that size: an owner's requests are estimates.
 
@@ -59,8 +62,16 @@ In the simulator, with four lenders, four owners, disks of 150 MiB/s and links o
 | All | On the lenders | 24.0 | 43.9 | 14.9 |
 | All | On the owners | 20.8 | 35.4 | 0 |
 
-Each time is within 8% of the bytes over the rate of the usable link and disks. Above 120 s of that rate, P3 cannot hold. Capping the lent bytes there
-would waste most of a large-memory machine, so the node only warns.
+Each time is within 8% of the bytes over the rate of the usable link and disks. Above 120 s of that rate, P3 cannot hold. The first version only warned, so as not to
+waste a large-memory machine. But a warning keeps no deadline:
+
+| Option | Verdict |
+|---|---|
+| Refuse above 100 s of any known rate | A link that renegotiates a lower speed would prevent a restart, and so lose the node's sessions. Most virtual machines report no speed |
+| **Refuse only above a configured rate, and otherwise lend at most 100 s of the detected or default rate** | Chosen. The node starts, the deadline holds, and `status` names the setting that releases the rest |
+
+"Reclaim blocked" first needed 10 s without any change of the excess. Tasks' deletes reset that timer, so about one reserved seed in 1,500 missed the deadline
+with no problem shown. A holder cannot tell a delete from a move, so it now also reports an excess above a straight line to zero at 119 s.
 
 Memory pressure starts no reclaim: the operator has promised the memory. The node only stops growing while the machine or the tmpfs lacks room.
 

@@ -74,7 +74,7 @@ file systems went without it, and lost their sessions if both were emptied, whic
 ### The disk mirror
 
 0.2.1 lost the last half second, so it never saved a task that was writing. Yet the copies of such tasks' chunks were [all of its cost](cost-of-correctness-fixes.md).
-Every node now has one disk mirror that leaves those out. Every 100 ms in which the log has changed, `DiskMirrorWriter` queues:
+Every node now has one disk mirror that leaves those out. In its first version, which [later changed](#its-lag-beside-that-of-021), `DiskMirrorWriter` queued every 100 ms in which the log had changed:
 
 1. the staged chunks of each session that has staged nothing for 300 ms, or that has at most 512 KiB without a copy;
 2. the new records of the log;
@@ -106,6 +106,57 @@ In `removal-of-both-tmpfs-loses-data`, a task with 36 MiB in staging that has be
 | The first disk mirror everywhere, as dirty pages that are overwritten before they expire | Above the kernel's background threshold, which is the whole peak, they are written continuously |
 | A copy only when the node stops | A kill has no stop |
 | A copy only while the disk is idle | 0.2.1 saves a task that merges or computes beside another one that spills |
+
+### Its lag beside that of 0.2.1
+
+A task wrote, and killed its node a given time after its last acknowledged call. Both tmpfs file systems were emptied, and the task read its files from the restarted node.
+Default staging, a fast virtual disk, and a machine with a load of 20 to 120 on 32 cores. The cells are the longest time in ms that lost data, and the shortest that did not.
+The small writes have 96 samples each, and the others 2 to 10.
+
+| Last writes | 0.2.1 | The version above | Now |
+|---|---|---|---|
+| 100 KB to a new file | 519, 309 | 79, 35 | 88, 44 |
+| 10 KB to a staged chunk | 240, 35 | 101, 32 | 81, 36 |
+| A closed file of 100 KB | 0, 18 | **90**, 25 | 21, 23 |
+| 8 MB at once, in 9 open files | 500, 354 | 350, 450 | 400, 450 |
+| 25 MB/s for 3 s, in 90 open files | 500, 550 | **702**, 1,002 | 400, 450 |
+| The same beside files that are closed | 450, 500 | | 550, 450 |
+| 25 MB/s for 3 s, in one file | 300, 400 | | 350, 400 |
+| 36 MB at once, in 40 open files | 1,200, 1,600 | | 550, 700 |
+
+So the first version was worse in two rows. The log is now copied every 20 ms, as in 0.2.1, between the scans of staging. And a session that goes on writing gets copies of the
+chunks that have been staged for 400 ms, so that little is left when it stops. The 550 ms was one of seven kills from 500 ms on. The last row is of the commit before that rule, which does not affect it.
+
+One case remains worse than in 0.2.1: a writer below 32 MiB/s whose destinations are slower still. 0.2.1 copied its backlog continuously, and that was the 28%.
+
+### Who causes the seeks
+
+Each request of the emulated disks was logged, in the reduced `peak` above. Total seeks vary too much on a loaded machine, so these are the writes below 64 KiB that needed a seek, for each disk in a run of about 35 s.
+One lender in each run had about 100 more, with and without the mirror.
+
+| Disk mirror | Owners | Lenders |
+|---|---|---|
+| Off | 26 to 52 | 31, 39 |
+| On, two runs | 81 to 132 | 54 to 77 |
+| On, without backlogs | 61 to 83 | 68, 69 |
+
+- **The log** is written 10 to 30 times a run, whenever the flusher or the expiry passes over the dirty files. Each time takes a seek for the header, one for the tail, and often one for
+  the file system's bitmap. That is about one seek a second, and does not depend on how often the node copies.
+- **Copies of backlogs** were the larger part, and the first guess had missed them. A writer that waits for its disk or its turn stages nothing for 300 ms, and so counted as idle. Each owner copied 36 to 44 MiB,
+  about a tenth of its spill. The files dirtied the directory and the inode tables, and the device monitor took their write-back for another job's, which lowered the disk's estimated rate.
+
+A backlog above a sixteenth of staging is therefore not copied until it has stalled for 2 s. Beyond 8 MiB the copy is synchronous, so it could not have ended before the placement anyway.
+
+| Option for the log's seeks | Why not |
+|---|---|
+| No disk mirror on lenders, whose chunks have parity | A logout or a cleaner can empty the tmpfs of all nodes, which 0.2.1 survives |
+| Commit words between the records, instead of a header | Not built. It saves about 0.5 seeks a second, or 0.4% of a disk, and needs a second format of the log |
+| The commit word in an extended attribute | Not every file system has them |
+
+### An outdated log gives no wrong bytes
+
+A restore discards staging, and disk addresses and sequence numbers are not reused. Slots of reserved memory are, but those chunks are encrypted and authenticated. The client's
+checksum of each block includes its session, file and offset.
 
 ## Tests
 
