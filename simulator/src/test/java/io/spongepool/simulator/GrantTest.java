@@ -147,6 +147,24 @@ class GrantTest {
         }
     }
 
+    @ParameterizedTest(name = "link of {0} MiB/s, {1} dirty limits announced")
+    @CsvSource({"128, 0, true", "128, 16, true", "128, 17, false", "12, 17, true"})
+    void enlargesGrantOfLargeSpillOnlyIfDiskIsFasterThanLink(
+            int linkMebibytesPerSecond, int dirtyLimitCount, boolean expectsEnlargement) {
+        SimulatedNode node = startNode(new Settings(linkMebibytesPerSecond, 1, "-"));
+        long dirtyLimitBytes = 24 * MEBIBYTE;
+        node.execute(core -> core.getAdminService().setPoolLimits(POOL_BYTES, dirtyLimitBytes));
+        long initialBytes = requestInitialGrant(node);
+        long requestedBytes = initialBytes + 4 * MEBIBYTE;
+
+        long grantedBytes = requestGrant(
+                new SimulatedClient(node, 1, GrantTest::rejectFailure),
+                requestedBytes,
+                dirtyLimitCount * dirtyLimitBytes);
+
+        assertThat(grantedBytes).isEqualTo(expectsEnlargement ? requestedBytes : initialBytes);
+    }
+
     @Test
     void grantsPageCacheToSmallSpillBesideLargeOneOnSlowLink() {
         SimulatedNode node = startNode(new Settings(16, 1, "-"));

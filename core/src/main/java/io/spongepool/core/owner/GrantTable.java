@@ -305,7 +305,7 @@ final class GrantTable implements GrantService {
         long cachedBytes = getCachedSpillBytes();
         long cacheRoomBytes = session.getExpectedBytes() <= cachedBytes ? cachedBytes - grant.charge.memoryBytes() : 0;
         return Math.max(
-                capacity.getGrantableBytes(),
+                capacity.getGrantableBytes(session.getExpectedBytes()),
                 Math.min(cacheRoomBytes, capacity.getGrantableDiskBytes(Capacity.TASK_SPACE_DIVISOR)));
     }
 

@@ -21,6 +21,12 @@ public final class Capacity {
     private static final int SMALL_SPILL_RESERVE_DIVISOR = 32;
     private static final int CAP_RESERVE_DIVISOR = 8;
 
+    /**
+     * Own files would take too little of a larger spill to save time, and their write-back would compete with the node's. See
+     * journal/design/own-files-at-the-peak.md.
+     */
+    private static final int MAX_GRANTED_SPILL_DIRTY_LIMITS = 16;
+
     /** By default, a check of the pool's pages starts every 2 s. */
     private static final int RESIDENCY_PASSES_PER_BACKING_TIME = 25;
 
@@ -163,14 +169,19 @@ public final class Capacity {
         budget.setTaskBytes(bytes.unwrittenBytes());
     }
 
-    /** Returns the bytes that tasks may add to their own files: those that stay in memory without a wait for the disks. */
-    public long getGrantableBytes() {
+    /**
+     * Returns the bytes that a task may add to its own files: those that stay in memory without a wait for the disks.
+     * {@code expectedBytes} is the announced size of its spill, or 0.
+     */
+    public long getGrantableBytes(long expectedBytes) {
         long burstBytes = disk.isContended() ? writeQueue.getIdleDiskBurstBytes() : writeQueue.getBurstBytes(true);
         long memoryBytes = getPoolFreeBytes() - poolLimitBytes / SMALL_SPILL_RESERVE_DIVISOR;
         // Where no other node could take the bytes sooner, the kernel may throttle the task as it does a local file.
         boolean diskIsFastest = context.settings.getSeeds().isEmpty()
                 || disk.getWriteBytesPerSecond() >= context.settings.getLinkBytesPerSecond();
-        long unwrittenBytes = diskIsFastest ? Long.MAX_VALUE : Math.min(burstBytes, budget.getTaskRoomBytes());
+        long roomBytes =
+                expectedBytes / MAX_GRANTED_SPILL_DIRTY_LIMITS > getDirtyLimitBytes() ? 0 : budget.getTaskRoomBytes();
+        long unwrittenBytes = diskIsFastest ? Long.MAX_VALUE : Math.min(burstBytes, roomBytes);
         return Math.min(unwrittenBytes, Math.min(getGrantableDiskBytes(TASK_SPACE_DIVISOR), memoryBytes));
     }
 
