@@ -246,8 +246,8 @@ final class Node {
 
     /** A failed replay leaves partial state, so the process exits and its next start finds an empty log. */
     private GrantPublisher replayLog() throws IOException {
-        GrantPublisher grantPublisher = new GrantPublisher(
-                localSettings, nodeCore.getGrantService(), stores.disk(), stores.disks()::isAttached, core);
+        GrantPublisher grantPublisher =
+                new GrantPublisher(localSettings, nodeCore.getGrantService(), stores.disk(), stores.disks(), core);
         Runnable start = () -> {
             nodeCore.start();
             grantPublisher.restoreUsage();

@@ -4,6 +4,7 @@ import io.spongepool.core.api.GrantService;
 import io.spongepool.core.disk.ChunkFileStore;
 import io.spongepool.node.os.FileModes;
 import io.spongepool.node.storage.TextFiles;
+import io.spongepool.node.storage.disk.DiskDirectories;
 import io.spongepool.protocol.InitialGrant;
 import io.spongepool.protocol.SessionId;
 import io.spongepool.protocol.TicketOffer;
@@ -23,7 +24,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -58,11 +58,7 @@ public final class GrantPublisher implements AutoCloseable {
 
     /** Create it before the core starts, which ends the sessions that have died while the node was down. */
     public GrantPublisher(
-            LocalSettings settings,
-            GrantService grants,
-            ChunkFileStore disk,
-            Predicate<Path> isAttached,
-            Executor core) {
+            LocalSettings settings, GrantService grants, ChunkFileStore disk, DiskDirectories disks, Executor core) {
         this.file = InitialGrant.getFile(settings.socket().toAbsolutePath()).toPath();
         reserveFile =
                 InitialGrant.getReserveFile(settings.socket().toAbsolutePath()).toPath();
@@ -75,7 +71,7 @@ public final class GrantPublisher implements AutoCloseable {
                 .map(directory -> new TaskDirectory(
                         directory,
                         settings,
-                        isAttached,
+                        disks,
                         message -> core.execute(() -> disk.reportWriteBackFailure(directory.toString(), message))))
                 .toList();
         grants.addSessionEndListener(id -> endedSessions.put(formatPrefix(id), System.nanoTime()));

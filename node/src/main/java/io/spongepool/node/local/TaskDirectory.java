@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -41,7 +40,7 @@ final class TaskDirectory {
     final Path path;
 
     private final LocalSettings settings;
-    private final Predicate<Path> isAttached;
+    private final DiskDirectories disks;
     private final Consumer<String> writeBackFailureHandler;
     private final Executor executor;
     private CompletableFuture<?> check = CompletableFuture.completedFuture(null);
@@ -60,9 +59,9 @@ final class TaskDirectory {
     TaskDirectory(
             Path diskDirectory,
             LocalSettings settings,
-            Predicate<Path> isAttached,
+            DiskDirectories disks,
             Consumer<String> writeBackFailureHandler) {
-        this.isAttached = isAttached;
+        this.disks = disks;
         this.writeBackFailureHandler = writeBackFailureHandler;
         this.path = diskDirectory.resolve(DiskDirectories.TASK_DIRECTORY_NAME);
         this.settings = settings;
@@ -145,7 +144,8 @@ final class TaskDirectory {
 
     private void writeFile(Path file) {
         try {
-            ForeignFiles.syncData(file, "a task's file in " + path);
+            ForeignFiles.syncData(
+                    file, disks.supportsRangeSync(requireNonNull(path.getParent())), "a task's file in " + path);
         } catch (IOException e) {
             writeBackFailureHandler.accept(String.valueOf(e.getMessage()));
         }
@@ -166,7 +166,7 @@ final class TaskDirectory {
     /** Returns whether the file system has room. */
     private boolean prepareDirectory() throws IOException {
         Path parent = requireNonNull(path.getParent());
-        if (!isAttached.test(parent)) {
+        if (!disks.isAttached(parent)) {
             throw new IOException(parent + " was removed, unmounted or replaced");
         }
         if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {

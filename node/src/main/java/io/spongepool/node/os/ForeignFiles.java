@@ -41,14 +41,25 @@ public final class ForeignFiles {
         }
     }
 
-    /** Throws if a write of {@code file} to its device has failed or fails now, and not if it is gone or has no device. */
-    public static void syncData(Path file, String description) throws IOException {
+    /**
+     * Throws if a write of {@code file} to its device has failed or fails now, and not if it is gone or has no device. With
+     * {@code rangeSyncWorks}, this causes no cache flush, which the node would take for another job's fsync.
+     */
+    public static void syncData(Path file, boolean rangeSyncWorks, String description) throws IOException {
         int descriptor = openForWriting(file);
         if (descriptor < 0) {
             return;
         }
         try {
-            Libc.invokeChecked("fdatasync", description, () -> Libc.fdatasync(descriptor));
+            if (rangeSyncWorks) {
+                // A length of 0 extends to the end of the file.
+                Libc.invokeChecked(
+                        "sync_file_range",
+                        description,
+                        () -> Libc.sync_file_range(descriptor, 0, 0, NativeFile.SYNC_FILE_RANGE_WRITE_AND_WAIT));
+            } else {
+                Libc.invokeChecked("fdatasync", description, () -> Libc.fdatasync(descriptor));
+            }
         } catch (ErrnoException e) {
             if (e.getErrno() == EIO || e.getErrno() == ENOSPC) {
                 throw e;

@@ -35,7 +35,7 @@ public final class NativeFile implements AutoCloseable {
     private static final int F_OFD_SETLK = 37;
     private static final int LOCK_EX_NB = 6;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
-    private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+    static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int POSIX_FADV_DONTNEED = 4;

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -59,6 +60,32 @@ class ShortCircuitDiskTest {
                 verifyFile(writeFile(later, 2, 4 * MIB), 2, 4 * MIB);
             }
             assertThat(owner.getMetric("SHORT_CIRCUIT_BYTES_TOTAL")).isLessThanOrEqualTo(4 * MIB);
+        }
+    }
+
+    /** The node takes frequent cache flushes for another job's fsync calls, and then leaves that job a third of its dirty limit. */
+    @Test
+    void writesTaskFilesBackWithoutCacheFlushForEach() throws IOException {
+        int fileCount = 50;
+        try (TestDisk disk = new TestDisk(directory.resolve("mount"));
+                LocalCluster cluster = startCluster(disk);
+                SpillSession session = SpillSession.open(cluster.getNode(0).getSocket(), "task")) {
+            writeFile(session, 1, MIB);
+            Path taskFile;
+            try (Stream<Path> taskFiles = Files.list(disk.getDirectory().resolve("tasks"))) {
+                taskFile = taskFiles.findFirst().orElseThrow();
+            }
+            long startBytes = disk.getWrittenBytes();
+            long startFlushCount = disk.getFlushCount();
+
+            // A name's prefix assigns a file to the session.
+            for (int index = 0; index < fileCount; index++) {
+                Files.write(Path.of(taskFile + String.valueOf(index)), new byte[MIB]);
+            }
+            await().atMost(TIMEOUT).until(() -> disk.getWrittenBytes() - startBytes >= fileCount * MIB);
+
+            // The journal commits every 5 s, with up to two flushes.
+            assertThat(disk.getFlushCount() - startFlushCount).isLessThan(fileCount * 3 / 4);
         }
     }
 

@@ -44,6 +44,23 @@ final class TestDisk implements AutoCloseable {
         return mountPoint.resolve("spill");
     }
 
+    long getWrittenBytes() throws IOException {
+        return 512 * readStatField(6);
+    }
+
+    long getFlushCount() throws IOException {
+        return readStatField(15);
+    }
+
+    /** {@code index} counts the fields of the kernel's Documentation/block/stat.rst from 0. */
+    private long readStatField(int index) throws IOException {
+        String[] fields = Files.readString(Path.of("/sys/block", device.substring("/dev/".length()), "stat"))
+                .strip()
+                .split(" +", -1);
+        assumeTrue(index < fields.length, "Needs Linux 5.5");
+        return Long.parseLong(fields[index]);
+    }
+
     /** Takes all free space, as another job might. */
     void fillFreeSpace() throws IOException {
         assertThatThrownBy(() -> Commands.runCommand("fallocate", "-l", "1T", mountPoint.resolve("filler")))

@@ -140,6 +140,11 @@ public final class DiskDirectories implements AutoCloseable {
                 .anyMatch(files -> files.directory.path.equals(path) && files.directory.lock.isIntact());
     }
 
+    /** Returns whether {@code sync_file_range} is known to reach the device of the disk directory {@code path}. It is thread-safe. */
+    public boolean supportsRangeSync(Path path) {
+        return directories.stream().anyMatch(files -> files.directory.path.equals(path) && files.supportsRangeSync());
+    }
+
     @Override
     public void close() {
         directories.forEach(NativeChunkFiles::close);

@@ -557,6 +557,10 @@ final class NativeChunkFiles implements ChunkFiles, AutoCloseable {
                 .run();
     }
 
+    boolean supportsRangeSync() {
+        return rangeSyncWorks;
+    }
+
     private void syncRange(NativeFile file, Range range) throws IOException {
         if (rangeSyncWorks) {
             file.writeBackRange(range.offset(), range.length());
