@@ -63,7 +63,7 @@ that disk sought every 2 MiB. A sealed file now keeps its turn. In `peak`, owner
 Keeping the turn for stripes too put two simulated merges just over their tests' bounds, and saves no seek, since a holder has one stream for each session.
 
 **Tasks' own files** counted as another job's writes, so an owner reserved 36% of its dirty limit for ten write-back delays. They no longer do, and in a small `peak` the limit returns when
-the task ends. On the 50 machines it still stayed at about 180 of 300 MiB. The cause there is unknown.
+the task ends. On the 50 machines it still stayed at about 180 of 300 MiB. The cause was [the node's own syncs](own-files-at-the-peak.md), at least on one machine.
 
 ## Idle disks that were the testbed's
 

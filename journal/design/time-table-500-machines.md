@@ -175,6 +175,8 @@ order of tasks knows their sizes and not their machines' speed. With 300 owners,
 
 ### What stands in the way
 
+[A later entry](peak-ceiling.md) divides the remaining gap, and lists the last attempts.
+
 | Cost | Seconds | Measurement |
 |---|---|---|
 | Nearly every byte is written to a disk | 234 | Until 230 s, the disks of lenders, writing owners and finished owners are 93 to 100% busy, at 82 to 95% of their rate. Lenders keep 88 to 90% of their limit of unwritten bytes. |
