@@ -50,6 +50,8 @@ Each file has one problem, the options that were tried with their figures, and t
 - [First experiments on the order of tasks and of write-back](schedule-experiments.md)
 - [The end of a peak: the order of tasks, and the unwritten bytes](end-of-peak.md)
 - [The order at the end of a peak: remaining time, and the owners that wait](least-slack.md)
+- [Tasks' own files at the peak](own-files-at-the-peak.md)
+- [What stands between the peak and its limit](peak-ceiling.md)
 - [Tasks write their local bytes themselves](short-circuit.md)
 - [Spills that were slower than local files](never-slower.md)
 - [The client's packages](client-packages.md)

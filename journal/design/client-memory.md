@@ -109,5 +109,5 @@ A client of version 2 gets no heartbeats, so it fails if the node cannot take an
 
 The grant file leaves out failed and full disks, and those over `disk.max-lend-percent` while others remain.
 After 5 s without a
-write, the node unlinks the files of unknown sessions, which does not harm a live task. It calls `fdatasync` on a segment that has had no
+write, the node unlinks the files of unknown sessions, which does not harm a live task. It [syncs](own-files-at-the-peak.md) a segment that has had no
 write for 28 s, and after a failure leaves that disk out for at least 10 minutes.
