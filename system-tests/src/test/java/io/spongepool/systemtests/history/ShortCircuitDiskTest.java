@@ -66,7 +66,7 @@ class ShortCircuitDiskTest {
     /** The node takes frequent cache flushes for another job's fsync calls, and then leaves that job a third of its dirty limit. */
     @Test
     void writesTaskFilesBackWithoutCacheFlushForEach() throws IOException {
-        int fileCount = 50;
+        long fileCount = 50;
         try (TestDisk disk = new TestDisk(directory.resolve("mount"));
                 LocalCluster cluster = startCluster(disk);
                 SpillSession session = SpillSession.open(cluster.getNode(0).getSocket(), "task")) {
@@ -79,7 +79,7 @@ class ShortCircuitDiskTest {
             long startFlushCount = disk.getFlushCount();
 
             // A name's prefix assigns a file to the session.
-            for (int index = 0; index < fileCount; index++) {
+            for (long index = 0; index < fileCount; index++) {
                 Files.write(Path.of(taskFile + String.valueOf(index)), new byte[MIB]);
             }
             await().atMost(TIMEOUT).until(() -> disk.getWrittenBytes() - startBytes >= fileCount * MIB);
