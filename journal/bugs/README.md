@@ -22,6 +22,7 @@ CI expects each case to fail. The [known issues](../../docs/known-issues.md) des
 | [killed-node-keeps-tmpfs](killed-node-keeps-tmpfs.md) | Argued to have no fix; nothing built |
 | [lender-delays-other-writers](lender-delays-other-writers.md) | Two changes of the case were tried, and none of the product |
 | [many-sessions-wait-for-paused-node](many-sessions-wait-for-paused-node.md) | No fix was tried |
+| [open-seeds](open-seeds.md) | No fix was tried |
 | [pig-udf-fills-heap-during-restart](pig-node-restart-exhausts-heap.md) | What remains of a fix; nothing more built |
 | [rack-partition-reports-false-outages](rack-partition-reports-false-outages.md) | What remains of a regression; nothing more built |
 | [read-in-partition-fails-in-restart](read-in-partition-fails-in-restart.md) | Argued to have no fix; nothing built |
@@ -34,7 +35,6 @@ CI expects each case to fail. The [known issues](../../docs/known-issues.md) des
 | [staging-uses-disk-reserve](staging-uses-disk-reserve.md) | What remains of a fix; nothing more built |
 | [unregistered-paused-sessions-exceed-disk-size](unregistered-paused-sessions-exceed-disk-size.md) | No fix was tried |
 | [unseen-refusal-loses-evicted-pages](unseen-refusal-loses-evicted-pages.md) | Argued to have no fix; nothing built |
-| [open-seeds](open-seeds.md), without a test | No fix was tried |
 
 ## Unsupported
 
@@ -101,6 +101,7 @@ If a part remains, the account says so.
 | [descriptor-shortage-throws-null-pointer](descriptor-shortage-throws-null-pointer.md) | `ResourceShortageTest`, case |
 | [disabled-short-circuit-keeps-tasks-directory](disabled-short-circuit-keeps-tasks-directory.md) | `FileModesTest`, case |
 | [disk-directory-removal-loses-chunks](disk-directory-removal-loses-chunks.md) | `ChangedPathTest`, case |
+| [disk-mirror-uses-disk-reserve](disk-mirror-uses-disk-reserve.md) | `DiskMirrorWriterTest`, `fast-spill-uses-disk-reserve`, `initial-grants-use-disk-reserve`, `full-disk-stops-disk-mirror-copies` |
 | [disk-mounted-at-27-s-fails-read](disk-mounted-at-27-s-fails-read.md) | case, in CI |
 | [diskless-start-on-full-tmpfs](diskless-start-on-full-tmpfs.md) | case, in CI |
 | [diskless-tmpfs-removal-loses-staging](diskless-tmpfs-removal-loses-staging.md) | `LogCopyTest`, case |
@@ -361,6 +362,7 @@ If a part remains, the account says so.
 | [status-omits-lost-local-chunks](status-omits-lost-local-chunks.md) | `LossReportTest`, case |
 | [stop-during-start-keeps-locks](stop-during-start-keeps-locks.md) | case, in CI |
 | [stripe-scan-delays-lease-renewal](stripe-scan-delays-lease-renewal.md) | `StripeScanTest`, case |
+| [summed-memory-hangs-writes](summed-memory-hangs-writes.md) | `ReservedMemoryTest` |
 | [task-read-mismatches-report-data-loss](task-read-mismatches-report-data-loss.md) | `HiddenFaultTest`, case |
 | [task-thread-shortage-disables-client](task-thread-shortage-disables-client.md) | `ResourceShortageTest`, case |
 | [task-thread-shortage-ends-session](task-thread-shortage-ends-session.md) | `ResourceShortageTest`, case |

@@ -30,6 +30,8 @@ public final class SeededSimulation {
     private static final int REPAIR_DEADLINE_SECONDS = 300;
     private static final long LIVENESS_DEADLINE_NANOS = 3600 * Durations.SECOND;
 
+    private static final Duration BACKING_TIME = Duration.ofSeconds(Long.getLong("spongepool.backing-seconds", 50));
+
     /** No task reaches this quota or limit, but it makes discards take effect at once. */
     private static final long UNREACHABLE_BYTES = 1L << 50;
 
@@ -126,7 +128,7 @@ public final class SeededSimulation {
                 Duration.ofSeconds(queue.drawElement(List.of(1, 10))),
                 queue.drawBoolean(0.15) ? 20L * chunkBytes : Long.MAX_VALUE,
                 chunkBytes * queue.drawLogUniform(100, 3000),
-                Duration.ofSeconds(50),
+                BACKING_TIME,
                 extended && queue.drawBoolean(0.3) ? (int) queue.drawLogUniform(1, 16) : Integer.MAX_VALUE,
                 discards && queue.drawBoolean(0.6) ? UNREACHABLE_BYTES : Long.MAX_VALUE,
                 drawTenantPolicies(chunkBytes));
