@@ -17,3 +17,5 @@
 
 - **Three of 200 seeds with discards and a backing time of 2 s, P7.** A node adds to its unwritten bytes above their limit. The cause was not
   looked for; the node's first estimate of the disk's rate is a guess. The seeds in the tests use the default of 50 s.
+- **Reserved seed 26192 at 40a5a9c5, P8.** An owner commits a move 0.7 s after another node has changed its rack, without having chosen to share a rack. P8 exempts a changed
+  rack, but the checker does not if the owner's own disk has room.

@@ -142,10 +142,14 @@ One lender in each run had about 100 more, with and without the mirror.
 
 - **The log** is written 10 to 30 times a run, whenever the flusher or the expiry passes over the dirty files. Each time takes a seek for the header, one for the tail, and often one for
   the file system's bitmap. That is about one seek a second, and does not depend on how often the node copies.
-- **Copies of backlogs** were the larger part, and the first guess had missed them. A writer that waits for its disk or its turn stages nothing for 300 ms, and so counted as idle. Each owner copied 36 to 44 MiB,
+- **Copies of backlogs** were about half of the owners' additional seeks, and the first guess had missed them. A writer that waits for its disk or its turn stages nothing for 300 ms, and so counted as idle. Each owner copied 36 to 44 MiB,
   about a tenth of its spill. The files dirtied the directory and the inode tables, and the device monitor took their write-back for another job's, which lowered the disk's estimated rate.
 
 A backlog above a sixteenth of staging is therefore not copied until it has stalled for 2 s. Beyond 8 MiB the copy is synchronous, so it could not have ended before the placement anyway.
+
+**That did not make the full `peak` faster.** On a quiet machine, 83637fab took 31.8 and 32.0 s, with 7,183 and 6,959 seeks of the owners and 7,367 and 7,771 of the lenders.
+With this change, before the rule for old chunks, one run took 32.3 s, with 6,849 and 7,753. The mean task took 22.2 to 22.4 s in all three. So these copies do not explain the
+[5% that it has lost](least-slack.md), and the log's seeks are only about 1% of a disk's time. The full `peak` was not timed without the disk mirror.
 
 | Option for the log's seeks | Why not |
 |---|---|
@@ -157,6 +161,9 @@ A backlog above a sixteenth of staging is therefore not copied until it has stal
 
 A restore discards staging, and disk addresses and sequence numbers are not reused. Slots of reserved memory are, but those chunks are encrypted and authenticated. The client's
 checksum of each block includes its session, file and offset.
+
+In a one-off run, four nodes with reserved memory restored disk mirrors from before half of a task's files were replaced, beside intact staging: the owner, one lender, three lenders, and mixes of them.
+Of 105 files, 64 were read correctly, 41 failed with an error, and none had a wrong byte. One outdated lender alone lost nothing.
 
 ## Tests
 

@@ -38,7 +38,6 @@ final class ReservedEvacuator {
     private int batchCount;
     private long lastExcessBytes;
     private long lastProgressNanos;
-    private long lastRewriteNanos;
     private long startExcessBytes;
     private long startNanos;
 
@@ -59,11 +58,8 @@ final class ReservedEvacuator {
             startExcessBytes = excessBytes;
             startNanos = nowNanos;
         }
-        if (excessBytes != lastExcessBytes) {
+        if (excessBytes != lastExcessBytes || batchCount > 0) {
             lastProgressNanos = nowNanos;
-        }
-        if (batchCount > 0) {
-            lastRewriteNanos = nowNanos;
         }
         lastExcessBytes = excessBytes;
         startRewrites();
@@ -96,7 +92,8 @@ final class ReservedEvacuator {
         long nowNanos = context.getRunningNanos();
         double scheduledBytes = (double) startExcessBytes * (1 - (double) (nowNanos - startNanos) / SCHEDULE_NANOS);
         return lastExcessBytes > 0
-                && nowNanos - Math.max(startNanos, lastRewriteNanos) > MAX_STALL_NANOS
+                && batchCount == 0
+                && nowNanos - startNanos > MAX_STALL_NANOS
                 && (nowNanos - lastProgressNanos > MAX_STALL_NANOS || (double) lastExcessBytes > scheduledBytes);
     }
 
