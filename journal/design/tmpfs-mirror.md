@@ -157,6 +157,11 @@ With this change, before the rule for old chunks, one run took 32.3 s, with 6,84
 | Commit words between the records, instead of a header | Not built. It saves about 0.5 seeks a second, or 0.4% of a disk, and needs a second format of the log |
 | The commit word in an extended attribute | Not every file system has them |
 
+### A replaced mirror was deleted only once
+
+A fault test left 1 MiB on a disk that had hung. The deletion of the replaced mirror and that mirror's last write both resume with the disk, so the write can add a file
+that makes the deletion fail. That is inferred from the size. A disk that was out of use at that time was skipped too. Each directory is now tried until it succeeds.
+
 ### An outdated log gives no wrong bytes
 
 A restore discards staging, and disk addresses and sequence numbers are not reused. Slots of reserved memory are, but those chunks are encrypted and authenticated. The client's

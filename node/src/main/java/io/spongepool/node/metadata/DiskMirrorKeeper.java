@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -51,6 +52,13 @@ public final class DiskMirrorKeeper {
 
     private record FailedMirror(DiskMirror mirror, long retryNanos) {}
 
+    /** An attempt to delete the older mirrors in one parent. Its {@code result} is whether none is left. */
+    private record Deletion(CompletableFuture<Boolean> result, long retryNanos) {
+        boolean isRetryDue() {
+            return !result.getNow(true) && System.nanoTime() - retryNanos >= 0;
+        }
+    }
+
     private final MemoryDirectory memoryDirectory;
     private final Locations locations;
     private final @Nullable DiskMirrorWriter writer;
@@ -61,6 +69,9 @@ public final class DiskMirrorKeeper {
     private final DiskMirrorWriter.Site diskSite;
     private final Map<Path, FailedMirror> failuresByParent = new HashMap<>();
 
+    /** The latest attempts since a mirror last started. */
+    private final Map<Path, Deletion> deletionsByParent = new HashMap<>();
+
     /** The parents that have lacked room since a mirror last started. */
     private final Set<Path> fullParents = ConcurrentHashMap.newKeySet();
 
@@ -70,7 +81,6 @@ public final class DiskMirrorKeeper {
     private @Nullable DiskMirror successor;
 
     private long updateCount;
-    private boolean mayHaveOlderMirrors = true;
     private volatile @Nullable IOException lastFailure;
 
     /** Without a {@code writer}, it only deletes earlier processes' mirrors. */
@@ -134,8 +144,7 @@ public final class DiskMirrorKeeper {
         if (failure != null) {
             current = null;
             lastFailure = failure;
-        } else if (mirror.isPublished() && mayHaveOlderMirrors) {
-            LOG.debug("The disk mirror is in {}", path);
+        } else if (mirror.isPublished()) {
             lastFailure = null;
             deleteOlderMirrors(DiskMirrorNames.getCreationMicros(path));
         }
@@ -198,7 +207,7 @@ public final class DiskMirrorKeeper {
     }
 
     private void activateMirror(DiskMirror mirror, DiskMirrorWriter.Site site, DiskMirrorWriter target) {
-        mayHaveOlderMirrors = true;
+        deletionsByParent.clear();
         current = mirror;
         core.execute(() -> target.setMirror(mirror, site));
     }
@@ -243,19 +252,29 @@ public final class DiskMirrorKeeper {
         return store.type().equals("tmpfs");
     }
 
+    /** A disk can work again later, and the last write of a stopped mirror can add a file during the deletion of its directory. */
     private void deleteOlderMirrors(long firstKeptMicros) {
-        if (!mayHaveOlderMirrors) {
-            return;
-        }
-        mayHaveOlderMirrors = false;
         for (Path parent : listParents()) {
-            ThreadPools.createDiskPool("disk-mirror", 1, parent).execute(() -> {
-                try {
-                    names.deleteMirrors(parent, firstKeptMicros);
-                } catch (IOException e) {
-                    LOG.debug("Cannot delete the mirrors in {}", parent, e);
-                }
-            });
+            Deletion previous = deletionsByParent.get(parent);
+            if (previous == null || previous.isRetryDue()) {
+                CompletableFuture<Boolean> result = CompletableFuture.supplyAsync(
+                        () -> tryDeleteMirrors(parent, firstKeptMicros),
+                        ThreadPools.createDiskPool("disk-mirror", 1, parent));
+                deletionsByParent.put(
+                        parent, new Deletion(result, System.nanoTime() + DIRECTORY_RETRY_DELAY.toNanos()));
+            }
+        }
+    }
+
+    private boolean tryDeleteMirrors(Path parent, long firstKeptMicros) {
+        try {
+            if (!Files.notExists(parent)) {
+                names.deleteMirrors(parent, firstKeptMicros);
+            }
+            return true;
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Cannot delete the mirrors in {}", parent, e);
+            return false;
         }
     }
 

@@ -223,6 +223,20 @@ class DiskMirrorTest {
         }
     }
 
+    @Test
+    void repeatsFailedDeletionOfOlderMirror() throws IOException {
+        node.kill();
+        Path older = node.getDiskDirectory().resolve("disk-mirror-" + "0".repeat(32) + "-1.incomplete");
+        Path otherFile = Files.createFile(Files.createDirectory(older).resolve("other"));
+        Path log = Files.createFile(older.resolve("metadata-0"));
+        node.start();
+        await().atMost(Tasks.TIMEOUT).until(() -> Files.notExists(log));
+
+        Files.move(otherFile, log);
+
+        await().atMost(Tasks.TIMEOUT).until(() -> Files.notExists(older));
+    }
+
     /** Afterwards the mirror has no copies, so that it counts only later bytes. */
     private SpillFile writePlacedFile(SpillSession session, int seed, long length) throws IOException {
         SpillFile file = writeFile(session, seed, length);
