@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -405,9 +406,7 @@ class CombinedFaultCheck extends FaultTestBase {
                 for (int index : healthyNodes) {
                     cluster.killNode(index);
                 }
-                for (int index : healthyNodes) {
-                    cluster.startNode(index);
-                }
+                startNodesTogether(healthyNodes);
             }
             case RECLAIM_ALL, RECLAIM_ALL_AND_RESTART_OWNER -> {
                 List<Integer> lenders =
@@ -439,6 +438,22 @@ class CombinedFaultCheck extends FaultTestBase {
         cluster.getNode(owner).stop();
         eraseTmpfs(owner, true, true);
         cluster.startNode(owner);
+    }
+
+    /** One after another, the last would exceed the 30 s of P6 on a busy machine. */
+    private void startNodesTogether(List<Integer> nodes) throws Exception {
+        List<FutureTask<Integer>> starts = new ArrayList<>();
+        for (int index : nodes) {
+            FutureTask<Integer> start = new FutureTask<>(() -> {
+                cluster.startNode(index);
+                return index;
+            });
+            starts.add(start);
+            new Thread(start, "start-" + index).start();
+        }
+        for (FutureTask<Integer> start : starts) {
+            start.get();
+        }
     }
 
     private void restartNode(int nodeIndex, long outageMillis) throws Exception {
