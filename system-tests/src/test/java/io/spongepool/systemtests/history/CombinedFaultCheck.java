@@ -61,7 +61,8 @@ class CombinedFaultCheck extends FaultTestBase {
         RACK_PAUSE,
         RACK_PARTITION,
         DRAIN,
-        OWNER_LOSS
+        OWNER_LOSS,
+        OWNER_OUTAGE
     }
 
     private enum ConcurrentFault {
@@ -117,6 +118,9 @@ class CombinedFaultCheck extends FaultTestBase {
         for (int nodeIndex : rack) {
             cluster.killNode(nodeIndex);
         }
+        cluster.finishLoads();
+        // Its mount still has files, whose chunks only the expiry of their leases can free.
+        cluster.killNode(OWNERS.get(Math.floorMod(seed + 1, OWNERS.size())));
         Report report = cluster.checkHistory();
         assertThat(report.getMeasurement("permitted_error_count"))
                 .as("errors, which only the tasks of a lost owner may get: %s", report)
@@ -214,7 +218,7 @@ class CombinedFaultCheck extends FaultTestBase {
     private void injectFailure(Failure failure) throws Exception {
         List<Integer> nodes = switch (failure) {
             case RACK_LOSS, RACK_PAUSE, RACK_PARTITION -> chooseFrom(LENDER_RACKS);
-            case OWNER_LOSS -> List.of(chooseFrom(OWNERS));
+            case OWNER_LOSS, OWNER_OUTAGE -> List.of(chooseFrom(OWNERS));
             default -> List.of(chooseFrom(LENDERS));
         };
         printStep(failure + " of nodes " + nodes);
@@ -229,7 +233,7 @@ class CombinedFaultCheck extends FaultTestBase {
             case PAUSE, RACK_PAUSE -> pauseNodes(nodes);
             case PARTITION, RACK_PARTITION -> partitionNodes(nodes);
             case DRAIN -> drainNode(nodes.get(0));
-            case OWNER_LOSS -> loseOwner(nodes.get(0));
+            case OWNER_LOSS, OWNER_OUTAGE -> loseOwner(nodes.get(0), failure == Failure.OWNER_LOSS);
         }
     }
 
@@ -352,12 +356,22 @@ class CombinedFaultCheck extends FaultTestBase {
     }
 
     /** The owner's tasks may get errors, but no wrong bytes. Other owners' tasks are unaffected. */
-    private void loseOwner(int owner) throws Exception {
+    private void loseOwner(int owner, boolean erasesData) throws Exception {
         cluster.beginFault(Operation.STORAGE_FAULT, owner);
-        cluster.killNode(owner);
-        eraseDisk(owner);
-        eraseTmpfs(owner, true, true);
-        cluster.startNode(owner);
+        // The range starts before the leases expire, and ends after the clients' timeout.
+        long outageMillis = random.nextLong(42_000, 66_000);
+        if (erasesData) {
+            cluster.killNode(owner);
+            eraseDisk(owner);
+            eraseTmpfs(owner, true, true);
+            cluster.startNode(owner);
+        } else {
+            switch (random.nextInt(3)) {
+                case 0 -> restartNode(owner, outageMillis);
+                case 1 -> cluster.pauseNodes(Duration.ofMillis(outageMillis), owner);
+                default -> partitionOwner(owner, outageMillis);
+            }
+        }
         List<LoadProcess> ownerLoads = loads.values().stream()
                 .filter(load -> load.nodeIndex() == owner)
                 .toList();
@@ -395,13 +409,7 @@ class CombinedFaultCheck extends FaultTestBase {
             }
             case STOP_OWNER_AND_ERASE_TMPFS -> stopOwnerAndEraseTmpfs(owner);
             case PAUSE_OWNER -> cluster.pauseNodes(Duration.ofMillis(random.nextLong(20_000)), owner);
-            case PARTITION_OWNER -> {
-                cluster.beginFault(Operation.PARTITION, owner);
-                network.dropPackets(owner, "", "input", "output");
-                Thread.sleep(random.nextLong(2000, 25_000));
-                network.removeFilter(owner);
-                cluster.endFault(Operation.PARTITION, owner);
-            }
+            case PARTITION_OWNER -> partitionOwner(owner, random.nextLong(2000, 25_000));
             case RESTART_RUNNING_NODES -> {
                 for (int index : healthyNodes) {
                     cluster.killNode(index);
@@ -454,6 +462,14 @@ class CombinedFaultCheck extends FaultTestBase {
         for (FutureTask<Integer> start : starts) {
             start.get();
         }
+    }
+
+    private void partitionOwner(int owner, long durationMillis) throws Exception {
+        cluster.beginFault(Operation.PARTITION, owner);
+        network.dropPackets(owner, "", "input", "output");
+        Thread.sleep(durationMillis);
+        network.removeFilter(owner);
+        cluster.endFault(Operation.PARTITION, owner);
     }
 
     private void restartNode(int nodeIndex, long outageMillis) throws Exception {
