@@ -10,6 +10,7 @@ One machine cannot answer them: it has neither 400 GB of memory and disks nor 50
 idle time. Fifty workers predicted 500 within 14%.
 
 **Answer.** 509 s in a first run, and **350 s** in a [second](#second-run-prefetch-of-two-seconds), which is 1.97 times the limit. What remains is the time for which the disks write.
+Release 0.3.0 takes [326 s](#ninth-run-release-030).
 Commit 5989c58a takes **299 to 312 s** in the [sixth run](#sixth-run-the-current-product-against-the-control).
 
 ## Method
@@ -668,3 +669,84 @@ Where the owner lost under a quarter of a core, the median merge ran at 281 MiB/
 
 **Question.** What does the release's code take for `quarter-peak` at real durations, and where does the time go? One machine holds neither
 the 410 GB nor 50 links and kernels. One run on 50 machines is the smallest that compares with the earlier ones.
+
+**Answer.** c1e1f711 took **326 s**, which is 1.83 times the limit of 178 s, with no error or mismatch. That is 29 s more than the eighth run, and nearly all of it is in the last merges. These machines
+lost more cores, and two owners had slow processors. No control ran beside it, so the run does not exclude a regression since 4d7e6994.
+
+The set-up is that of the earlier runs, with a round trip of 4 ms. The nodes had a class data archive. On some machines, the kernel started writeback before the testbed's limit.
+
+| | cac0a257 | b2804940, seventh run | b2804940, eighth | 4d7e6994 | c1e1f711 |
+|---|---|---|---|---|---|
+| Slowest 1%; mean task, s | 669; 507 | 306; 204 | 355; 243 | 297; 205 | **326**; 220 |
+| End of writing: half, 90%, last, s | 195, 330, 364 | 141, 233, 255 | 196, 271, 280 | 163, 230, 241 | 192, 234, 252 |
+| End of the task: half, 90%, last, s | 592, 667, 681 | 214, 284, 317 | 264, 357, 362 | 216, 295, 305 | 277, 312, 348 |
+| Length of the merge: half, 90%, longest, s | 339, 393, 408 | 48, 66, 78 | 67, 85, 106 | 53, 77, 94 | 63, 96, 108 |
+| Longest call, s | 6.9 | 1.6 | 1.6 | 2.2 | 4.8 |
+| Disk bytes for each spilled byte: written, read | 1.06, 0.55 | 1.03, 0.06 | 1.05, 0.11 | 1.04, 0.09 | 1.05, 0.13 |
+| Nodes' core-seconds for each GiB: owners, lenders | | 11.2, 8.9 | 13.2, 10.8 | 11.3, 7.9 | 14.0, 9.2 |
+| Stolen cores: lenders, owners | | 0.49, 0.38 | 0.69, 0.52 | 0.49, 0.53 | 0.76, 0.63 |
+
+Until 90% of the tasks had ended, at 312 s:
+
+| Workers | Cores: node, tasks | Host: busy, stolen cores | Link: out, in | Disk busy | Disk rate: write, read |
+| --- | --- | --- | --- | --- | --- |
+| 20 lenders | 0.55, 0 | 29%, 0.78 | 16%, 19% | 94% | 81%, 5% |
+| 30 owners | 0.56, 0.06 | 29%, 0.54 | 16%, 14% | 84% | 64%, 11% |
+
+| Tasks' time | Share |
+| --- | --- |
+| writing, own disk busy | 62% |
+| reading, no local resource busy | 10% |
+| reading, own disk busy | 9% |
+| reading, own link busy | 5% |
+| reading, host's cores busy | 4% |
+| writing, host's cores busy | 3% |
+| writing, own link busy | 3% |
+| writing, no local resource busy | 3% |
+| computing | 2% |
+
+| Blocked time, by the nodes' account | Share |
+| --- | --- |
+| turn | 40% |
+| node cpu | 25% |
+| local link | 19% |
+| local disk | 9% |
+| holder link | 6% |
+| holder disk | 1% |
+
+The whole run:
+
+| Seconds | Tasks: writing, reading | MiB/s: append, read | GiB: lent, copies, unwritten, on disk | Disks of lenders: busy, write, read | Disks of owners: busy, write, read | Main waits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 34.8 | 28, 2 | 2674, 39.4 | 54.1, 0.28, 37.1, 0.05 | 96%, 93%, 0% | 99%, 94%, 0% | turn 64%, node cpu 20% |
+| 69.6 | 24, 4 | 1542, 721 | 93.1, 26.6, 29.3, 4.38 | 100%, 96%, 0% | 96%, 86%, 0% | turn 68%, node cpu 14% |
+| 104 | 20, 5 | 1587, 978 | 127, 52.2, 27.9, 8.08 | 100%, 96%, 0% | 93%, 84%, 2% | turn 51%, node cpu 20% |
+| 139 | 18, 4 | 1506, 1083 | 151, 71.1, 26.9, 13.5 | 99%, 94%, 1% | 92%, 81%, 3% | turn 39%, node cpu 27% |
+| 174 | 17, 2 | 1535, 506 | 176, 88.4, 26.2, 19.7 | 99%, 95%, 0% | 95%, 85%, 1% | turn 34%, node cpu 25% |
+| 209 | 12, 6 | 1443, 515 | 207, 107, 25.4, 35.6 | 98%, 92%, 1% | 93%, 80%, 4% | turn 28%, node cpu 25% |
+| 244 | 2, 15 | 960, 1586 | 201, 103, 19.1, 57.8 | 97%, 83%, 2% | 85%, 55%, 16% | node cpu 33%, local link 30% |
+| 278 | 0, 14 | 65.0, 3115 | 155, 86.3, 0.26, 65.3 | 96%, 75%, 7% | 58%, 6%, 39% | node cpu 37%, holder link 26% |
+| 313 | 0, 3 | 0, 2376 | 43.6, 23.1, 0, 14.0 | 59%, 1%, 38% | 43%, 0%, 34% | node cpu 53%, local link 26% |
+| 348 | 0, 0 | 0, 345 | 1.17, 0.56, 0, 0.36 | 0%, 0%, 0% | 4%, 0%, 3% | node cpu 91%, local link 8% |
+
+| Last tasks | Size | Written, ended at | Of the median: size, rate | Stolen cores | Mostly | Main waits |
+| --- | --- | --- | --- | --- | --- | --- |
+| reducer-25 on worker 45 | 17 GiB | 230, 309 | 135%, 99% | 0.27 | writing, own disk busy | turn 50%, local link 16% |
+| reducer-20 on worker 40 | 15 GiB | 252, 312 | 119%, 86% | 0.24 | writing, own disk busy | turn 64%, local link 14% |
+| reducer-24 on worker 44 | 16.6 GiB | 231, 323 | 132%, 93% | 0.25 | writing, own disk busy | turn 49%, node cpu 30% |
+| reducer-28 on worker 48 | 18.2 GiB | 229, 325 | 145%, 101% | 0.54 | writing, own disk busy | turn 44%, node cpu 21% |
+| reducer-29 on worker 49 | 18.6 GiB | 240, 348 | 148%, 97% | 0.56 | writing, own disk busy | turn 38%, node cpu 38% |
+
+### Why the last ones were last
+
+They are large, and merged at 176 to 257 MiB/s on links of 298.
+
+- **Slow processors.** On workers 44 and 49, the task itself needed 1.2 core-seconds for each GiB of its merge, against 0.6 to 1.0 on the other large tasks' machines. Their nodes needed 5.6 and 5.8, against 2.9 to 5.1.
+- **Slow lenders.** Five of the 20 lost 1.7 to 2.6 cores between 210 and 290 s, and 24 of the 25 slow-holder warnings name three of them. The eight largest tasks waited 6 to 30 s for holders' links in their merges, against 1 to 5 s in the eighth run.
+  So the median merge on an owner that lost under a quarter of a core fell from 281 to 240 MiB/s.
+- **Their own disks.** The three slowest read 1.9 to 2.5 GiB from them, which were 82 to 87% busy. Faster processors alone would therefore gain little.
+- **Long calls.** 13 tasks had a call over 1.5 s, against one in the eighth run. We did not find their cause. One lender's emulated disk was 8.8 s late in all.
+
+### What stands in the way
+
+The disks write 1.05 bytes for each byte, and until 209 s they are 92 to 100% busy while tasks wait for their turn. Writing ends at 234 s for 90% of the tasks, and the last merges then overlap no writing, for 96 s after the last write.
