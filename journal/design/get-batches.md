@@ -86,7 +86,7 @@ The targets of 3 core-seconds for a write and a read together, and of 3 and 5 Gi
 socket are about a third of the profile. `madvise` and page faults are a seventh, Java code is 40%, and no method of it has over 3%.
 
 With the benchmark's present 8 MiB of client buffers, `wide-merge` took 46 s for 2,000 runs at b2804940 and 50 s afterwards, against 4 to 6 s for 1,000 (loaded, one run each). The probable cause is
-that over 1,792 streams cannot each keep a page, which also turns off the client's unmapped segments. That was not fixed.
+that over 1,792 streams cannot each keep a page, which also turns off the client's unmapped segments. That was [fixed later](wide-merges.md#more-streams-than-pages).
 
 Beside busy loops, no thread is saturated, but each waits for a core twice as long as it runs. A thread that is preempted while it runs the core executor stops all others;
 by the threads' shares, that executor is then occupied for about 60% of the time. Serving the rest of a prefetched chunk from the client's event loop would take about a third of

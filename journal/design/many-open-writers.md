@@ -28,3 +28,20 @@ Sweeps and batches were not measured apart after that fix.
 
 Two thirds of the blocked time is now the nodes' CPU time, for 124,000 puts on three cores. A batch is half of a holder's limit of 4 MiB, shared by two readers and spread over all sweeps,
 so a seek still transfers only 100 KiB. The limit of 12 s assumes one seek for each file.
+
+## With 8 MiB of client buffers
+
+**The targets of 14 s and 24 s are not shown.** One run each, on four cores of a machine at a load average of 100 to 150, where the cores are the bound:
+
+| Scenario | Slowest tasks, s | Appends | Puts | Gets | Core-seconds for each GiB: tasks, owners, lenders |
+|---|---|---|---|---|---|
+| `thousand-writers`, beside two builds | 91 | 274,000 | 176,000 | 144,000 | 22, 55, 86 |
+| `no-idle-memory-thousand-writers` | 52 | 183,000 | 127,000 | 97,000 | 22, 50, 95 |
+
+Tasks waited for the nodes' CPU time for 83% and 64% of their blocked time. A profile of the second scenario's nodes is flat: no Java method has 1% of the samples.
+The cause is the number of chunks. The open slots of 1,000 files must fit into 16 MiB of staging together, so a slot, and with it a chunk, has 8 KiB. Slots of 16 KiB would leave no room for the chunks in flight.
+
+A file's flush has four or five such chunks. Joining them would take a copy, staging space while that is scarce, and a log record that replaces chunks. Each stripe would then be a mirror, unless it
+also [packed several files](many-open-files.md). Neither was built. The second scenario's lenders also made 24,600 seeks, which is 22 s on each of nine disks.
+
+`full-size-rescans-with-full-lender-disks` took 24.6 s on the same cores (one run), against a target of 30 s and a limit of 20.5 s.

@@ -214,3 +214,47 @@ on each real lender, the pool limits fell from about 770 to 260 MiB. `read_ahead
 
 The first version never released the window of a read that had timed out; dfc459d fixes that. A merge without lenders was timed only
 [together with the new probe](disk-scheduler.md#the-measured-rate-on-busy-cores), and is 2 to 6% slower.
+
+## More streams than pages
+
+**Problem.** A default container has 8 MiB of client buffers, or 2,048 pages. Above 1,792 streams the unmapped ranges were turned off, because a stream that lost its page lost its ranges too.
+Each call then waited for one or two round trips, and 2,000 runs took three to five times as long as 1,000.
+
+With more streams than three quarters of the pages:
+
+- A stream keeps its unmapped range until it has left it. Its page is only a copy, which `ReloadablePages` releases without a new request. The copies take at most half of the limit.
+- A stream then has two ranges at a time, so their length follows what the node has granted. The first are one page each, because that grant is unknown until a refusal.
+- A call of over 8 KiB is requested into an unmapped range when the previous call ends. Only then is it known whether the partly read block has a page or must be requested again.
+
+Seconds for 1,000 MiB in calls of 4,099 bytes. Six holders, four cores of a machine at a load average of about 120, three alternating runs:
+
+| Runs | b2804940 | 4561ef3f | After |
+|---|---|---|---|
+| 100 | 6.6, 5.5, 3.6 | 8.6, 5.4, 4.3 | 6.5, 6.2, 4.2 |
+| 500 | 11.9, 7.0, 5.7 | 12.5, 8.9, 5.1 | 7.5, 11.2, 5.7 |
+| 1,000 | | 17.5, 10.6, 7.4 | 10.7, 10.5, 7.9 |
+| 2,000 | | 40.4, 31.8, 32.3 | 15.0, 13.8, 12.1 |
+| 5,000 | | 174 (one run) | 21.7, 19.0, 13.9 |
+| 10,000 | | Not run | 33.8, 30.2, 19.4 |
+
+This spread cannot show whether 500 runs have [lost a tenth](get-batches.md#batches). On 8 cores of a quiet VM with twelve holders, one run of 2822e963 took 2.3, 4.7, 6.3, 9.0, 10.2 and 13.6 s for those
+widths, and 7.0 s for 5,000 runs in calls of 64 KiB. Before, 5,000 runs took 136 s there. Each row below is one run on the loaded machine:
+
+| Change, each by itself | Without | With |
+|---|---|---|
+| Ranges end at multiples of their length: bytes fetched for each byte of 2,000 runs | 1.72 | 1.32 |
+| The third rule: 2,000; 5,000 runs in calls of 32 KiB, s | 19.4; 52.2 | 11.2; 16.9 |
+| The first two rules without lenders: 1,000; 2,000; 5,000 runs, s | 73; 103; 592 | 71; **112**; 362 |
+| Not kept: the node's prefetch beside the ranges. Core-seconds for each GiB of 2,000; 10,000 runs | 33; 49 | 38; 49 |
+
+The node's prefetch fetched 1.01 times the bytes instead of 1.3, but saved no time and takes more of the owner's memory. Overlapping ranges, one for each stream, were not built: they would
+send as many requests for 10,000 runs, fetch each byte twice, and break the disk's detection of sequential reads.
+
+**10,000 runs still take six times as long as 100.** The scenario's node grants 96 MiB, which is two pages for each run, so each call is a request and a get. A task without shared memory keeps the old cliff.
+
+**Open: one of two quiet sweeps ended with four errors, whose text was lost.** Its second task, with 500 runs, had fetched nothing. 4561ef3f gives the same four errors and figures with 280 MiB of headroom
+instead of 512, where the kernel kills the owner at the start of that merge. The changes above do not apply to 500 streams. The suspect is the [idle regions](#read-ahead-outside-the-tasks-memory) of the task before.
+
+**Open: `small` with 4,096 files of 1 MiB** took 6.2 and 6.5 s against 3.3 and 3.7 s on local files (loaded). The grant for own files ended after 69% of the bytes, so about 1,270 files went through the node. Their
+calls of 64 KiB wait for it, because the partly read blocks leave little room for read-ahead. With the third rule from 769 streams on, reading took 2.5 and 2.4 s instead of 3.5 and 4.2 s, but the
+whole spill 7.0 and 6.1 s. That one run proves no gain, so it was not kept. The warm-up of that scenario writes over 40 GB to the test machine's disk.
