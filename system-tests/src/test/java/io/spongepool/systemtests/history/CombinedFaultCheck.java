@@ -349,7 +349,9 @@ class CombinedFaultCheck extends FaultTestBase {
                 Duration.ofMinutes(3),
                 () -> node.getState().equals("DRAINED"));
         waitForRepair();
-        List<Integer> nodes = List.of(nodeIndex, (nodeIndex + 2) % LENDERS.size());
+        List<Integer> otherRack = chooseFrom(
+                LENDER_RACKS.stream().filter(rack -> !rack.contains(nodeIndex)).toList());
+        List<Integer> nodes = List.of(nodeIndex, chooseFrom(otherRack));
         printStep("  drained; loss of nodes " + nodes);
         crashNodes(nodes, true, true);
         node.lend(Long.MAX_VALUE);
