@@ -18,9 +18,6 @@ final class ErrorCheck {
     /** A session that has timed out does not wait for the node again. */
     private static final long MAX_IMMEDIATE_FAILURE_MILLIS = 1_000;
 
-    /** The mount reports lost bytes with EIO. */
-    private static final String MOUNT_IO_ERROR = "Input/output error";
-
     private final History history;
     private final TenantCheck tenantCheck;
     private final Report report;
@@ -45,7 +42,7 @@ final class ErrorCheck {
                 ? Report.Rule.P6
                 : Report.Rule.P1;
         boolean permitted = false;
-        switch (error.endsWith(MOUNT_IO_ERROR) ? "DataUnavailableException" : error.split(":", 2)[0]) {
+        switch (error.split(":", 2)[0]) {
             case "CapacityExceededException" -> {
                 if (tenantCheck.isAtLimit(call, unacknowledgedMillis)) {
                     report.addCount("limit_refusal_count", 1);

@@ -2,6 +2,7 @@ package io.spongepool.systemtests.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spongepool.client.DataUnavailableException;
 import io.spongepool.node.os.NativeFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -157,12 +158,23 @@ final class MountWorkload implements Workload {
     }
 
     private void recordCall(MountedFile file, Operation operation, Event.Extent request, CallRecorder.Call call) {
-        if (!recorder.recordCall(operation, request, call)) {
+        if (!recorder.recordCall(operation, request, translateIoError(call))) {
             files.remove(file);
-            recorder.recordCall(Operation.DELETE, file.getExtent(), () -> {
+            recorder.recordCall(Operation.DELETE, file.getExtent(), translateIoError(() -> {
                 Files.delete(file.path);
                 requireNonNull(file.descriptor).close();
-            });
+            }));
         }
+    }
+
+    /** The mount reports lost bytes with EIO, which the checker must judge like the client's exception for them. */
+    private static CallRecorder.Call translateIoError(CallRecorder.Call call) {
+        return () -> {
+            try {
+                call.run();
+            } catch (IOException e) {
+                throw "Input/output error".equals(e.getMessage()) ? new DataUnavailableException("EIO") : e;
+            }
+        };
     }
 }

@@ -79,6 +79,7 @@ class HistoryCheckerTest {
         "machine-2, false, DataUnavailableException,",
         "machine-1, false, DataUnavailableException, P1",
         "machine-2, true, DataUnavailableException, P1",
+        "machine-2, false, IOException: Input/output error, P2",
         "machine-2, false, NullPointerException, P2"
     })
     void permitsDataLossOnlyWhileTwoMachinesAreFaulty(
