@@ -11,7 +11,7 @@
 
 ## Where the time goes
 
-Three owners and two lenders with 12 disks each, on eight cores of a loaded machine. Five runs took 17.6 to 18.7 s; the limit is 5.1 s.
+Three owners and two lenders with 12 disks each, on eight cores of a loaded machine. Six runs took 17.6 to 18.7 s; the limit is 5.1 s.
 
 1. **The first 3 to 5 s go to own files.** A task writes one file, so one disk of twelve, and samples of its threads show it in `balance_dirty_pages`.
    The testbed gives each disk a twelfth of the worker's dirty limit, 1.3 MiB here. A real kernel would give one busy disk more.

@@ -90,7 +90,7 @@ class ShortCircuitDiskTest {
     }
 
     private LocalCluster startCluster(TestDisk disk) throws IOException {
-        return LocalCluster.builder(directory)
+        LocalCluster cluster = LocalCluster.builder(directory)
                 .nodeCount(4)
                 .enableShortCircuit()
                 .setting(0, "disk.directories", disk.getDirectory().toString())
@@ -98,5 +98,16 @@ class ShortCircuitDiskTest {
                 .setting("disk.write-rate", "100 MiB/s")
                 .setting("disk.backing-time", "3 s")
                 .start();
+        try {
+            // The first grant lists only the directories whose check has ended within 500 ms.
+            await().atMost(TIMEOUT)
+                    .until(() -> !InitialGrant.readFile(cluster.getNode(0).getSocket())
+                            .directories()
+                            .isEmpty());
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+        return cluster;
     }
 }

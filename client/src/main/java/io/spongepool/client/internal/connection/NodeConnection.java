@@ -517,7 +517,8 @@ public final class NodeConnection implements Runnable {
             waits.finishWait(System.nanoTime());
             if (isNodeUnavailable()) {
                 waits.chargePendingTime(WaitCause.FAULT);
-            } else if (!requests.hasTransfers()) {
+            } else if (!requests.hasTransfers() && silentNanos < PING_NANOS / 10) {
+                // A longer silence stays pending, because it may be the start of a fault.
                 waits.chargePendingTime(WaitCause.NODE_CPU);
             }
         }
