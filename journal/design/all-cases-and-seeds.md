@@ -32,16 +32,16 @@ an idle machine (0.13 s, then 0.12 s) and fails on a busy one (0.75 s, then 3.95
 
 ## Seeds
 
-89,000 seeds ran in batches of 500, each with its own range below 100,000, on a recent commit. So **no single commit had them all.** All kinds but `basic-seeds` have faults
+100,000 seeds ran in batches of 500, each with its own range below 100,000, on a recent commit. So **no single commit had them all.** All kinds but `basic-seeds` have faults
 of racks. No seed had tenants, so `tenant-seeds` was added. It checks the promises, and not the shares or limits.
 
 | Kind | Seeds | Violations |
 |---|---|---|
-| `basic-seeds` | 9,000 | 0 |
-| `discard-seeds` | 18,500 | 2 |
-| `reserved-seeds` | 26,500 | 18 |
-| `seeds` | 18,500 | 2 |
-| `tenant-seeds` | 16,500 | 1 |
+| `basic-seeds` | 10,000 | 0 |
+| `discard-seeds` | 20,500 | 2 |
+| `reserved-seeds` | 30,000 | 20 |
+| `seeds` | 20,500 | 2 |
+| `tenant-seeds` | 19,000 | 1 |
 
 | Commit | Seeds | Violations |
 |---|---|---|
@@ -50,12 +50,12 @@ of racks. No seed had tenants, so `tenant-seeds` was added. It checks the promis
 | d7838e9d | 17,000 | 2 |
 | 2822e963 | 12,000 | 1 |
 | c1e1f711 | 7,000 | 2 |
-| be0a8b12 | 4,500 | 0 |
+| be0a8b12 | 15,500 | 2 |
 
 | Violations | Result |
 |---|---|
-| 11 of `reserved-seeds`: lent memory remains after 120 s | The three that were traced were full clusters. ff9df9ca reports such a reclaim as blocked although tasks' deletes lower the excess. None in 12,000 later seeds of that kind |
+| 11 of `reserved-seeds`: lent memory remains after 120 s | The three that were traced were full clusters. ff9df9ca reports such a reclaim as blocked although tasks' deletes lower the excess. The 15,500 later seeds of that kind have one late reclaim, of the page cache |
 | `reserved-seeds` 33084: a task never finishes | [A bug of the product](../bugs/summed-memory-hangs-writes.md), fixed in d7838e9d |
 | `reserved-seeds` 21273: an uncaught crash signal | The simulator crashed a node within an observer's query. Fixed in bc976010 |
 | `tenant-seeds` 54417: a drain never ends | The simulator kept a killed process's pins on reserved memory. Fixed in 2822e963 |
-| The other 9 | [Open](../bugs/open-seeds.md) |
+| The other 11 | [Open](../bugs/open-seeds.md) |
