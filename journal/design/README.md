@@ -16,6 +16,7 @@ Each file has one problem, the options that were tried with their figures, and t
 - [1,000 nodes with anonymous lent memory](scaling-first-release.md)
 - [The scheduler, the task order, encoding and the short circuit together](combined-results.md)
 - [The cost of the correctness fixes since 0.2.0](cost-of-correctness-fixes.md)
+- [The figures of release 0.3.0, against their targets and limits](release-0.3.0-figures.md)
 - [The published figures of release 0.2.0](results-0.2.0.md)
 - [Results on the first testbed](first-testbed-results.md)
 
