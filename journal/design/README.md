@@ -139,5 +139,6 @@ Each file has one problem, the options that were tried with their figures, and t
 - [Code audit](code-audit.md)
 - [Final audit](final-audit.md)
 - [Independent check of release 0.2.0](release-check.md)
+- [Independent check of release 0.3.0](release-0.3.0-check.md)
 - [All cases and the search of seeds for release 0.3.0](all-cases-and-seeds.md)
 - [Independent check of upgrades, promises and the rewritten manual](round-check.md)
