@@ -85,8 +85,9 @@ With 4,096 files of 1 MiB, [the grant for own files ends early](wide-merges.md).
 | cac0a257 | c1e1f711 |
 |---|---|
 | 4,162 (1); 2,950 (297); 4,008 (12) | 3,067 (247); 3,016 (280) |
+| On a second VM: 4,181 (89) | 4,185 (94); 3,248 (61) |
 
-The builds are equal on a busy host, which costs 0.2.1 over a quarter of its rate.
+Both builds range from about 3,000 to 4,200, so these runs show no regression. They do not exclude one: the medians are 4,085 and 3,158, and c1e1f711 had no run on a quiet host.
 
 ## Other runs
 
