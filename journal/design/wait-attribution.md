@@ -51,7 +51,7 @@ All times are from a machine with a load average of 40 to 70 on 32 cores, and on
 | A test with one slow holder of twelve | Rebuilds hid it: it caused 4 s of 11.5 s, and the healthy link the rest. The attribution was right and the test wrong | The test slows three holders |
 | The tier of a read came from the holder's books | They lag the kernel's eviction by 2 s or more | `getrusage(RUSAGE_THREAD)` around the read tells whether it reached a device. `mincore` needs a mapping, and `cachestat` Linux 6.5 |
 | A wait without a pending transfer went to the CPU at each wake-up | Of a node's pause of 4 s, the first 1 s went to the CPU in eight of eight runs, and once 2 s, which failed the test | A silence of over 100 ms stays pending. The fault got all 4 s in eight runs |
-| A holder is slow only above four times the median | With a load average of 200 on 32 cores, one of two holders at 3 MiB/s was once charged with only a quarter of the wait, probably because the other one was starved. At 160 it got two thirds | None |
+| A holder is slow only above four times the median | With a load average of 200 on 32 cores, one of two holders at 3 MiB/s was once charged with only a quarter of the wait, probably because the other one was starved. At 160 it got two thirds. In a second run at about 200, it was not named as a problem, which needs nine times the median | None in the product. The test now runs without other clusters beside it |
 
 Calls on the task's own files were not counted at all. A call of 4 ms or more now counts as the local disk. A descheduled thread or a garbage
 collection looks the same. Telling them apart would take two reads of procfs for each call.

@@ -31,12 +31,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.ThrowingSupplier;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Injects causes of waits into real nodes. The simulator's test of this name also has the turn at a peak. */
 @Timeout(180)
-@Execution(ExecutionMode.CONCURRENT)
+@Isolated("Other clusters would starve the healthy nodes, and so add a second cause to the injected one")
 class WaitAttributionTest {
     private static final Duration STALL_TIME = Duration.ofSeconds(4);
 
