@@ -82,7 +82,8 @@ showed "Reclaim blocked" and kept every byte. After the loss of a lender, a disc
 
 1. **A graceful stop does not save staging if `disk.size` is full.** The owner was stopped, and both of its tmpfs directories were removed. Its disk mirror had no room for
    16 MB of staged bytes, so reads of those failed, with explicit errors. `promises.md` excepts bytes "for which no disk had room", but `operations.md` said without a condition that a graceful stop adds them; it
-   now has the condition. The product is unchanged, since the alternative is to exceed the operator's cap. The check now does this only to an owner with room, or to the diskless one.
+   now has the condition. **This is very probably a regression, and is open.** By its code, 0.2.1 then copied staging beside the socket, outside the cap; the disk mirror moves there only
+   when its log lacks room. The check now does this only to an owner with room, or to the diskless one, so it is less strict than before.
 2. **The check exceeded P6.** It started seven killed nodes one after another on overloaded cores, so the last owner was down for 55 s and its leases expired. It now starts them together.
    The seed was run again after that change.
 3. **The extension had loosened the checker:** it accepted `EIO` from sessions too. A reviewer found that, and f2f3d16c restricts it to the mount. The last three runs have the restored rule.
