@@ -85,7 +85,8 @@ runs on the core executor, where no slot can change, and is skipped while the pr
 A graceful stop copies everything. A worker with one tmpfs now loses the last moments' writes as it did in 0.2.1, where the first disk mirror lost milliseconds.
 
 The first version counted toward neither `disk.size` nor the release budget, and five regression cases of 0.2.1's copies failed. Now the log counts toward `disk.size`, copies of
-chunks take only its free room, and a log without room moves beside the socket. The mirror's thread writes back each 512 KiB of the log, and all beyond 8 MiB of dirty pages.
+chunks take only its free room, and a log without room moves beside the socket. The mirror's thread writes back each 256 KiB of the log, and all beyond 8 MiB of dirty pages.
+With 512 KiB, `log-copy-exceeds-release-budget` found 596 to 1,048 KiB of uncounted dirty pages, where 1 MiB is allowed. Six runs now found 712 to 776 KiB.
 If `disk.size` is full and the socket is on a tmpfs, the log can only stop or exceed the cap. It exceeds it, as in 0.2.1, until chunks are freed.
 
 `bench peak --set nodes.owners.count=5 --set nodes.lenders.count=3 --set stores=spongepool`, in alternating runs on three cores of a loaded machine.

@@ -28,7 +28,7 @@ final class DiskMirror {
     static final List<String> LOG_NAMES = List.of("metadata-0", "metadata-1");
 
     // The release budget does not count the mirror's pages, so its thread writes them back beyond these limits.
-    private static final int MAX_DIRTY_LOG_BYTES = 512 << 10;
+    private static final int MAX_DIRTY_LOG_BYTES = 256 << 10;
     private static final int MAX_DIRTY_BYTES = 8 << 20;
 
     /** Runs on the mirror's thread. */
